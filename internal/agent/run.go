@@ -104,11 +104,11 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 	if err := p.loadWitnessEndpoint(); err != nil {
 		return err
 	}
-	lock, err := supervisor.AcquireLock(p.identity)
+	releaseLock, err := supervisor.AcquireAgentLock(p.identity, p.Directory)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer releaseLock()
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -29,11 +29,11 @@ func StopInstances(ctx context.Context, config Config) error {
 	default:
 		config.Logger.Warn("file damaged; stopping the instances by the saved settings of their grants", "error", damage)
 	}
-	lock, err := supervisor.AcquireLock(runnerConfig.Identity)
+	releaseLock, err := supervisor.AcquireAgentLock(runnerConfig.Identity, config.Directory)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer releaseLock()
 	runner, inventory, err := supervisor.Open(runnerConfig)
 	if err != nil {
 		return err

@@ -149,7 +149,7 @@ func (s *State) canHostCaller(machine region.MachineID, original region.Instance
 func (s *State) isPortFreeForCaller(machine region.MachineID, original region.InstanceID) bool {
 	port := s.plan.Instances[original].Port
 	return port == 0 || !slices.ContainsFunc(slices.Concat(s.plan.Machines[machine].Instances, s.ListHostedReplacements(machine)), func(id region.InstanceID) bool {
-		return s.plan.Instances[id.Original()].Port == port && !s.IsGated(id)
+		return s.getPorts(s.plan, s.plan.Instances[id.Original()]).Overlaps(plan.Ports{port}) && !s.IsGated(id)
 	})
 }
 

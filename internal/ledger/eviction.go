@@ -17,7 +17,7 @@ func (s *State) FindConflict(compiled *plan.Plan, id region.InstanceID) (declare
 	}
 	original := compiled.Instances[id.Original()]
 	for _, declared := range compiled.Machines[s.replacements[id].machine].Instances {
-		if original.Port == 0 || compiled.Instances[declared].Port != original.Port {
+		if !s.getPorts(compiled, original).Overlaps(s.getPorts(compiled, compiled.Instances[declared])) {
 			continue
 		}
 		if service := compiled.GetService(declared); service.Admission == plan.Admitted && service.Type != manifest.TypeGated {

@@ -139,7 +139,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 // could not bind it, and its probe would be answered by the old process.
 func (s *State) findPortHolder(placement plan.Instance) (holder region.ServiceID, isHeld bool) {
 	for _, id := range s.ListHosted(placement.Machine)[len(s.plan.Machines[placement.Machine].Instances):] {
-		if removed := s.plan.Instances[id.Original()]; removed.Port == placement.Port && removed.Port != 0 && s.hasOpenGrant(id) {
+		if removed := s.plan.Instances[id.Original()]; s.getPorts(s.plan, removed).Overlaps(s.getPorts(s.plan, placement)) && s.hasOpenGrant(id) {
 			return removed.Service, true
 		}
 	}

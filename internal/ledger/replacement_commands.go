@@ -175,11 +175,19 @@ func (s *State) IsPortTaken(host region.MachineID, original region.InstanceID) b
 }
 
 func (s *State) isPortTakenBeside(host region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
-	port := s.plan.Instances[original].Port
+	ports := s.getPorts(s.plan, s.plan.Instances[original])
 	isRival := func(id region.InstanceID) bool {
-		return id.Original() != original && s.plan.Instances[id.Original()].Port == port
+		return id.Original() != original && ports.Overlaps(s.getPorts(s.plan, s.plan.Instances[id.Original()]))
 	}
-	return port != 0 && (port == plan.RelayPort || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(hosted, isRival))
+	return ports != plan.Ports{} && (ports.Overlaps(plan.Ports{plan.RelayPort}) || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(hosted, isRival))
+}
+
+// getPorts omits the probe's port while a node of an earlier release may apply the entry.
+func (s *State) getPorts(compiled *plan.Plan, instance plan.Instance) plan.Ports {
+	if !s.HasRules(Version3) {
+		return plan.Ports{instance.Port}
+	}
+	return compiled.GetPorts(instance)
 }
 
 // IsAdmissible reports whether an idle replacement may yet be granted where it is. Otherwise it should be retired.

@@ -585,6 +585,7 @@ type PlanService struct {
 	RemovedCount        uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	LaunchChangeCount   uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	HasExecProbe        bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
+	ProbePort           uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
 	MayIgnorePreemption bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
 	Prepare             *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	ReclaimedCount      uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
@@ -760,6 +761,13 @@ func (x *PlanService) GetHasExecProbe() bool {
 		return x.HasExecProbe
 	}
 	return false
+}
+
+func (x *PlanService) GetProbePort() uint32 {
+	if x != nil {
+		return x.ProbePort
+	}
+	return 0
 }
 
 func (x *PlanService) GetMayIgnorePreemption() bool {
@@ -1052,7 +1060,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\tqueryable\x18\x96\x01 \x03(\rR\tqueryable\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\x80\a\n" +
+	"spareSlots\"\x9f\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1075,7 +1083,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x12unready_timeout_ns\x18P \x01(\x03R\x10unreadyTimeoutNs\x12#\n" +
 	"\rremoved_count\x18\x1e \x01(\rR\fremovedCount\x12.\n" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\x12$\n" +
-	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\x123\n" +
+	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\x12\x1d\n" +
+	"\n" +
+	"probe_port\x18e \x01(\rR\tprobePort\x123\n" +
 	"\x15may_ignore_preemption\x18\x8c\x01 \x01(\bR\x13mayIgnorePreemption\x124\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\x12(\n" +
 	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\"q\n" +

@@ -40,6 +40,9 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 	for id := range declared.Services {
 		service := &declared.Services[id]
 		p.Services[id] = Service{Name: service.Name, Policy: service.Policy, HasExecProbe: service.Launch.Probe.Kind == manifest.ProbeExec || service.Launch.Probe.Port != 0}
+		if service.Type != manifest.TypeGated { // a caller may have its own address
+			p.Services[id].ProbePort = service.Launch.Probe.Port
+		}
 		p.Services[id].MayIgnorePreemption = service.Type == manifest.TypeGated && len(service.Launch.StopCommand) == 0
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})

@@ -122,6 +122,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		ReclaimedCount:     service.ReclaimedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,
 		HasExecProbe:       service.HasExecProbe,
+		ProbePort:          uint32(service.ProbePort),
 
 		MayIgnorePreemption: service.MayIgnorePreemption,
 	}

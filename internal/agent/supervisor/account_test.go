@@ -113,3 +113,11 @@ func TestD11DeclaredGroupReplacesTheUsersOwn(t *testing.T) {
 		t.Errorf("groups of nobody:daemon = %q, expected daemon alone", actual)
 	}
 }
+
+func TestProbeOfOtherUserCanOpenItsOutput(t *testing.T) {
+	spec := newShellSpec("exec sleep 600")
+	spec.Probe.Command = []string{"sh", "-c", "echo >/dev/stderr"}
+	m := newUserMachine(t, spec)
+	m.Launch(firstGrant)
+	m.expectPhases(region.PhaseRunning)
+}

@@ -35,7 +35,9 @@ func (s *Supervisor) recoverAttempts() (_ []*attempt, session *holderSession, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	resumeHolders(marked, s.identity)
+	if resumeHolders(marked, s.identity) {
+		s.holder.socketName = findOwnSocket(s.holder.socketName)
+	}
 	var greeting holderGreeting
 	session, err = s.holder.dial(context.Background())
 	if err == nil {
@@ -87,6 +89,9 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		}
 		a := s.restoreAttempt(state)
 		a.applyNotification(state.record.Notification)
+		if !state.isHeld && a.spec.Probe.Kind == manifest.ProbeNotify {
+			a.applyNotification(readNotificationFile(a.paths.getNotification()))
+		}
 		a.applyNotification(notifications[instance])
 		if state.record.ReadyAt != 0 && state.record.Phase.IsOpen() {
 			s.firstReadyTimes[a.grant] = state.record.ReadyAt

@@ -285,6 +285,8 @@ func (a *attempt) hasExternalStartFailed() bool {
 
 func (a *attempt) applyVerdict(v verdict) {
 	switch {
+	case v.failure == nil && !a.hasSpec && a.probeSource != nil: // see discardLaterSettings
+		a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = errSettingsLost })
 	case v.failure == nil:
 		if a.record.IsProbeUnverified || a.record.UnreadyAt != 0 {
 			a.record.IsProbeUnverified, a.record.UnreadyAt = false, 0

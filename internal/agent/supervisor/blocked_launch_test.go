@@ -1,16 +1,22 @@
 package supervisor
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // P1
@@ -61,15 +67,13 @@ func TestPauseBetweenPreconditionCheckAndFork(t *testing.T) {
 	}
 }
 
-// P1. A write lease on the executable blocks its execve.
-func TestLaunchBlockedDuringSlowExecRunsNothing(t *testing.T) {
-	t.Parallel()
-	spec := newShellSpec("")
-	spec.Command = []string{filepath.Join(t.TempDir(), "program")}
-	requireSuccess(t, os.WriteFile(spec.Command[0], []byte("#!/bin/sh\n"+readyScript), 0o700))
-	lease, err := os.Open(spec.Command[0])
+// createLeasedProgram returns a script whose execve blocks until its write lease is closed.
+func createLeasedProgram(t *testing.T, script string) (path string, lease *os.File) {
+	path = filepath.Join(t.TempDir(), "program")
+	requireSuccess(t, os.WriteFile(path, []byte("#!/bin/sh\n"+script), 0o700))
+	lease, err := os.Open(path)
 	requireSuccess(t, err)
-	defer lease.Close()
+	t.Cleanup(func() { lease.Close() })
 	waitUntil(t, "the lease", func() bool { // a concurrent fork holds the written file for a moment
 		_, err = unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 		return !errors.Is(err, unix.EAGAIN)
@@ -77,15 +81,85 @@ func TestLaunchBlockedDuringSlowExecRunsNothing(t *testing.T) {
 	if err != nil {
 		t.Skipf("the file system has no leases: %v", err)
 	}
-	m := newTestMachine(t, spec)
-	m.settings.IsLaunchBlocked = func(region.Grant) bool {
-		kind, _ := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0)
-		return kind != unix.F_WRLCK // the execve waits for the lease
+	return path, lease
+}
+
+func isExecWaiting(lease *os.File) bool {
+	kind, _ := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0)
+	return kind != unix.F_WRLCK
+}
+
+var launchedTypes = []manifest.ServiceType{manifest.TypeDaemon, manifest.TypeOneshot, manifest.TypeExternal}
+
+// runSlowExecTest calls check for each type, with a machine whose only command has a blocked execve.
+func runSlowExecTest(t *testing.T, check func(t *testing.T, m *testMachine, lease *os.File)) {
+	t.Parallel()
+	for _, serviceType := range launchedTypes {
+		t.Run(fmt.Sprint(serviceType), func(t *testing.T) {
+			t.Parallel()
+			spec := newShellSpec("")
+			program, lease := createLeasedProgram(t, readyScript)
+			spec.Type, spec.Command = serviceType, []string{program}
+			m := newTestMachine(t, spec)
+			check(t, m, lease)
+			if _, err := os.Stat(m.getDataPath("ready")); err == nil {
+				t.Error("the command ran although its launch was blocked")
+			}
+		})
 	}
-	m.reopen()
-	m.Launch(firstGrant)
-	m.expectPhases(region.PhaseReturned)
-	if _, err := os.Stat(m.getDataPath("ready")); err == nil {
-		t.Error("the command ran although its launch was blocked")
-	}
+}
+
+// P1
+func TestLaunchBlockedDuringSlowExecRunsNothing(t *testing.T) {
+	runSlowExecTest(t, func(_ *testing.T, m *testMachine, lease *os.File) {
+		m.settings.IsLaunchBlocked = func(region.Grant) bool { return isExecWaiting(lease) }
+		m.reopen()
+		m.Launch(firstGrant)
+		m.expectPhases(region.PhaseReturned)
+	})
+}
+
+// P1. The agent pauses in a check, until its child has been killed.
+func TestSlowExecEndsWhileTheAgentIsPaused(t *testing.T) {
+	runSlowExecTest(t, func(t *testing.T, m *testMachine, lease *os.File) {
+		m.settings.IsLaunchBlocked = func(region.Grant) bool {
+			if !isExecWaiting(lease) {
+				return false
+			}
+			for start := time.Now(); m.hasForkedProcess(); time.Sleep(10 * time.Millisecond) {
+				if time.Since(start) > 10*time.Second {
+					t.Error("the execve is still in progress 10 s after its last check")
+					break
+				}
+			}
+			return true
+		}
+		m.reopen()
+		m.Launch(firstGrant)
+		m.expectPhases(region.PhaseReturned)
+	})
+}
+
+// hasForkedProcess reports whether a live process of firstGrant has yet to complete its execve.
+func (m *testMachine) hasForkedProcess() bool {
+	marked, _ := scanMarkers()
+	return slices.ContainsFunc(marked[m.buildMarker(firstGrant)], func(pid int) bool {
+		stat, err := readStat(pid)
+		return err == nil && stat.State != "Z" && stat.Flags&forkedFlag != 0
+	})
+}
+
+func TestGrantIsReturnedIfTheAgentIsKilledBeforeItsCommandRuns(t *testing.T) {
+	runSlowExecTest(t, func(t *testing.T, m *testMachine, lease *os.File) {
+		encoded, err := json.Marshal(testAgentSettings{m.settings.Identity, m.settings.Directory, 1, m.settings.Specs})
+		requireSuccess(t, err)
+		agent := exec.Command(getTestExecutable(t), "agent", string(encoded))
+		requireSuccess(t, agent.Start())
+		waitUntil(t, "the execve", func() bool { return isExecWaiting(lease) })
+		_, _ = agent.Process.Kill(), agent.Wait()
+		state := m.reopen()[0]
+		if state.Phase != region.PhaseReturned {
+			m.expectGrantPhases(state.Grant, region.PhaseReturned)
+		}
+	})
 }

@@ -81,7 +81,7 @@ func (a *attempt) buildCommand(arguments []string, variables map[string]string, 
 	}
 	maps.Copy(environment, variables)
 	if a.spec.Probe.Kind == manifest.ProbeNotify {
-		environment["NOTIFY_SOCKET"] = formatSocketName("notify", a.supervisor.config.Identity)
+		environment["NOTIFY_SOCKET"] = a.supervisor.holder.getNotifyName()
 	}
 
 	result := command{directory: expander.Replace(a.spec.WorkingDirectory), credential: owner.credential}

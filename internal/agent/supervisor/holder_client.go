@@ -32,7 +32,9 @@ type holderClient struct {
 	supervisor *Supervisor
 	states     *latestQueue[savedState]
 	outputs    chan outputRequest
-	connected  latch // a holder has greeted this agent, and the notify socket is bound
+	connected  latch  // a holder has greeted this agent, and the notify socket is bound
+	socketName string // of the present holder
+	notifyName atomic.Pointer[string]
 	// notifySocket is never read here. It keeps the messages that a dead holder has not read for the next one.
 	notifySocket interface {
 		syscall.Conn
@@ -54,12 +56,17 @@ type holderSession struct {
 }
 
 func newHolderClient(s *Supervisor) *holderClient {
-	return &holderClient{supervisor: s, states: newLatestQueue[savedState](), outputs: make(chan outputRequest), connected: newLatch()}
+	c := &holderClient{supervisor: s, states: newLatestQueue[savedState](), outputs: make(chan outputRequest), connected: newLatch()}
+	c.socketName = formatSocketName("holder", s.config.Identity)
+	c.notifyName.Store(new(formatSocketName("notify", s.config.Identity)))
+	return c
 }
 
 func (c *holderClient) getAddress() *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: formatSocketName("holder", c.supervisor.config.Identity)}
+	return &net.UnixAddr{Net: "unix", Name: c.socketName}
 }
+
+func (c *holderClient) getNotifyName() string { return *c.notifyName.Load() }
 
 // isHolder reports whether m is the marker of a state holder, which has no grant.
 func (m marker) isHolder() bool { return m.grant == region.Grant{} && !m.isAuxiliary }
@@ -82,6 +89,10 @@ func (c *holderClient) dial(ctx context.Context) (*holderSession, error) {
 	for _, descriptor := range reader.descriptors {
 		c.closeNotifySocket()
 		c.notifySocket = os.NewFile(uintptr(descriptor), "notify")
+		address, _ := unix.Getsockname(descriptor) // it is nil after an error
+		if bound, isUnix := address.(*unix.SockaddrUnix); isUnix {
+			c.notifyName.Store(&bound.Name)
+		}
 	}
 	if err == nil {
 		err = diskformat.CheckVersion(session.greeting.Version, holderVersion)
@@ -98,11 +109,17 @@ func (c *holderClient) bindNotifySocket() error {
 	if c.notifySocket != nil {
 		return nil
 	}
-	socket, err := bindSocket(formatSocketName("notify", c.supervisor.config.Identity))
+	name := formatSocketName("notify", c.supervisor.config.Identity)
+	socket, err := bindSocket(name)
+	if errors.Is(err, unix.EADDRINUSE) && isOccupiedByOtherUser(name, unix.SOCK_DGRAM) {
+		name = addRandomSuffix(name)
+		socket, err = bindSocket(name)
+	}
 	if err != nil {
 		return fmt.Errorf("bind the notify socket: %w", err)
 	}
 	c.notifySocket = socket
+	c.notifyName.Store(&name)
 	return nil
 }
 
@@ -118,6 +135,9 @@ func (c *holderClient) replaceHolder(ctx context.Context) (*holderSession, error
 	listener, err := net.ListenUnix("unix", c.getAddress())
 	if errors.Is(err, unix.EADDRINUSE) {
 		err = errors.Join(err, killHolders(c.supervisor.identity))
+		if isOccupiedByOtherUser(c.socketName, unix.SOCK_STREAM) {
+			c.socketName = addRandomSuffix(formatSocketName("holder", c.supervisor.config.Identity))
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -161,10 +181,11 @@ func killHolders(identity identityHash) error {
 }
 
 // resumeHolders saves a stopped holder from being killed by a new agent, which does not have its notify socket yet.
-func resumeHolders(marked map[marker][]int, identity identityHash) {
+func resumeHolders(marked map[marker][]int, identity identityHash) (hasHolder bool) {
 	holders, _ := openHolders(marked, identity) // one that is missed is replaced after greetingTimeout
 	defer closeProcesses(holders)
 	signalProcesses(holders, unix.SIGCONT)
+	return len(holders) > 0
 }
 
 func openHolders(marked map[marker][]int, identity identityHash) (holders []*process, err error) {

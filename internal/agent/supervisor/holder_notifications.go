@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"context"
+	"encoding/json"
 	"net"
 	"os"
 	"slices"
@@ -22,6 +24,8 @@ type heldGrant struct {
 	Senders      senderRule   `json:"senders"`
 	SuccessPath  string       `json:"success_path"`
 	SuccessToken string       `json:"success_token"`
+	// NotificationPath, if set, keeps the messages that arrive while no agent runs.
+	NotificationPath string `json:"notification_path,omitempty"`
 	// PermitExpiry, if set, is when the holder kills a main process whose execve is still in progress.
 	PermitExpiry clock.Instant `json:"permit_expiry,omitempty"`
 }
@@ -36,6 +40,7 @@ type notification struct {
 // A notifyReceiver runs in the state holder, and puts each change of a notifyState in queue.
 type notifyReceiver struct {
 	queue *latestQueue[notifyState]
+	files *latestQueue[notificationFile]
 
 	mutex   sync.Mutex
 	states  map[region.InstanceID]notifyState
@@ -46,12 +51,14 @@ type notifyReceiver struct {
 
 func newNotifyReceiver() *notifyReceiver {
 	return &notifyReceiver{
-		queue: newLatestQueue[notifyState](), states: map[region.InstanceID]notifyState{}, grants: map[region.InstanceID]heldGrant{},
+		queue: newLatestQueue[notifyState](), files: newLatestQueue[notificationFile](),
+		states: map[region.InstanceID]notifyState{}, grants: map[region.InstanceID]heldGrant{},
 		written: map[region.InstanceID]string{}, early: map[uint32][]notification{},
 	}
 }
 
 func (r *notifyReceiver) receiveNotifications(socket *net.UnixConn) {
+	go r.files.drain(context.Background(), writeNotificationFile) //nolint:errcheck // neither fails
 	own, _ := readMarker(0)
 	message := make([]byte, maxNotificationBytes)
 	// With room for the credentials alone, the kernel closes any descriptors that a sender passes.
@@ -117,6 +124,9 @@ func (r *notifyReceiver) handleNotification(n notification) (isHandled bool) {
 		r.states[instance] = next
 		r.queue.put(instance, next)
 		r.saveSuccess(instance)
+		if held := r.grants[instance]; held.NotificationPath != "" {
+			r.files.put(instance, notificationFile{held.NotificationPath, next})
+		}
 	}
 	return true
 }
@@ -134,4 +144,23 @@ func (r *notifyReceiver) hasSucceeded(instance region.InstanceID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.states[instance].HasSucceeded
+}
+
+type notificationFile struct {
+	path  string
+	state notifyState
+}
+
+func writeNotificationFile(file notificationFile) error {
+	encoded, _ := json.Marshal(file.state)       // plain data
+	_ = writeChecksummedLine(file.path, encoded) // either copy suffices
+	return nil
+}
+
+// readNotificationFile returns the zero value if the file is missing or damaged.
+func readNotificationFile(path string) (state notifyState) {
+	content, _ := os.ReadFile(path)
+	encoded, _ := decodeChecksummedLine(content)
+	_ = json.Unmarshal(encoded, &state)
+	return state
 }

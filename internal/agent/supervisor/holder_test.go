@@ -133,3 +133,20 @@ func TestReadyMessageOutlivesAStoppedHolder(t *testing.T) {
 		})
 	}
 }
+
+// P5
+func TestLaterProbeOnlyWithdrawsAProcessWhoseSettingsAreLost(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(readyScript)
+	m := launchOne(t, spec)
+	m.expectPhases(region.PhaseRunning)
+	m.closeSupervisor()
+	stateLoss.apply(t, m.settings.Identity, m.settings.Directory)
+	spec.Probe.Command = []string{"sh", "-c", "echo probe >>probes; test -e ready"}
+	m.settings.Specs[0] = spec
+	m.reopenExpecting(region.PhaseAdopted)
+	waitUntil(t, "three probes", func() bool { return len(strings.Fields(m.readFile("probes"))) >= 3 })
+	m.expectPhases()
+	requireSuccess(t, os.Remove(m.getDataPath("ready")))
+	m.expectPhases(region.PhaseWarmingUnready)
+}

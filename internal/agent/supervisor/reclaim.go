@@ -72,5 +72,5 @@ func (s *Supervisor) deleteReclaimedStates(states map[region.InstanceID]savedSta
 
 // removeStateFiles removes the record last, because the next agent finds the others through it.
 func (p instancePaths) removeStateFiles() {
-	_, _, _ = os.Remove(p.success), os.Remove(p.getSettings()), os.Remove(p.record)
+	_, _, _, _ = os.Remove(p.success), os.Remove(p.getNotification()), os.Remove(p.getSettings()), os.Remove(p.record)
 }

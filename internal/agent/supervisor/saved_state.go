@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 const (
@@ -81,6 +82,9 @@ func (a *attempt) queueRecord() <-chan struct{} {
 	}}
 	if a.hasSpec {
 		state.spec = new(a.spec)
+	}
+	if a.spec.Probe.Kind == manifest.ProbeNotify {
+		state.grant.NotificationPath = a.paths.getNotification()
 	}
 	a.supervisor.stateFiles.put(a.grant.Instance, state)
 	return a.supervisor.holder.states.put(a.grant.Instance, state)
@@ -174,4 +178,8 @@ func (s *Supervisor) readSettings(r record) *Spec {
 
 func (p instancePaths) getSettings() string {
 	return p.record[:len(p.record)-len(recordSuffix)] + ".settings"
+}
+
+func (p instancePaths) getNotification() string {
+	return p.record[:len(p.record)-len(recordSuffix)] + ".notification"
 }

@@ -17,7 +17,7 @@ const (
 	digestBits = tagShift
 )
 
-var errSettingsLost = errors.New("not probed: the settings of its grant are lost, and the plan has others; stop and start it")
+var errSettingsLost = errors.New("no probe can make it ready: the settings of its grant are lost, and the plan has others; stop and start it")
 
 // computeDigest returns, for the probePort 0, the digest of the releases that omitted the probe's port.
 func (s *Spec) computeDigest(probePort uint16) uint64 {
@@ -36,8 +36,9 @@ func storeDigest(pid int, digest uint64) {
 	}
 }
 
-// discardLaterSettings leaves an adopted process in the phase that the ledger has, and watches only for
-// its exit, if it was launched with other settings than those of a.spec. Without a digest, the first successful probe decides.
+// discardLaterSettings leaves an adopted process in the phase that the ledger has, if it was launched with other settings
+// than those of a.spec. Their probe can then withdraw it, and never makes it ready.
+// Without a digest, the first successful probe decides.
 func (a *attempt) discardLaterSettings() {
 	if a.tree.main == nil {
 		return
@@ -54,6 +55,7 @@ func (a *attempt) discardLaterSettings() {
 	if locks.Cur == a.spec.computeDigest(a.spec.Probe.Port) {
 		return
 	}
+	a.probeSource = a.buildPlanProbe()
 	a.hasSpec, a.spec.Probe, a.spec.Warmup = false, manifest.NewProbe(manifest.ProbeNotify), maxExtension
 	a.record.TimeoutAt, a.record.WarmAt = 0, clock.Now().Add(a.spec.Warmup)
 	a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = errSettingsLost })

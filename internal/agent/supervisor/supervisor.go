@@ -50,7 +50,7 @@ type Supervisor struct {
 var _ OpenFunc = Open
 
 // Open adopts what earlier agents of config.Identity launched in this boot. The Runner is a
-// *Supervisor. The caller holds the lock of AcquireLock. From then on the process is a subreaper.
+// *Supervisor. The caller holds the lock of AcquireAgentLock. From then on the process is a subreaper.
 func Open(config Config) (Runner, []region.InstanceState, error) {
 	if err := initializeChildren(); err != nil {
 		return nil, nil, fmt.Errorf("open supervisor: %w", err)

@@ -45,7 +45,7 @@ func (a *attempt) wrapCommand(c command) command {
 			c.extraFile, successPath = file, fmt.Sprint("/proc/self/fd/", extraDescriptor)
 		}
 	}
-	c.arguments = append([]string{wrapperName, formatSocketName("notify", a.supervisor.config.Identity), successPath, a.formatSuccessToken(), c.path}, c.arguments...)
+	c.arguments = append([]string{wrapperName, a.supervisor.holder.getNotifyName(), successPath, a.formatSuccessToken(), c.path}, c.arguments...)
 	c.path, c.wrappedPath = selfExecutable, c.path
 	return c
 }

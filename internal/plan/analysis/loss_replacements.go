@@ -42,6 +42,9 @@ func newSpareCapacity(compiled *plan.Plan) *spareCapacity {
 	c.ports = column.Map(compiled.Machines, func(machine plan.Machine) []uint16 { return make([]uint16, 0, len(machine.Instances)) })
 	for _, instance := range compiled.Instances {
 		c.ports[instance.Machine] = append(c.ports[instance.Machine], instance.Port)
+		if port := compiled.Services[instance.Service].ProbePort; port != 0 {
+			c.ports[instance.Machine] = append(c.ports[instance.Machine], port)
+		}
 	}
 	byName := map[string]*pool{}
 	for id := range region.MachineID(len(compiled.Machines)) {
@@ -95,7 +98,7 @@ func (c *spareCapacity) takeSlots(service region.ServiceID, lostMachine region.M
 		if index == len(search.suitable) {
 			return false
 		}
-		if host := search.suitable[index]; c.lost[host]&(1<<bit) == 0 && original.Port != 0 {
+		if host := search.suitable[index]; c.lost[host]&(1<<bit) == 0 && c.compiled.GetPorts(original) != (plan.Ports{}) {
 			missingCount--
 		} else if c.lost[host]&(1<<bit) == 0 {
 			missingCount -= c.compiled.Machines[host].SpareSlots
@@ -106,8 +109,10 @@ func (c *spareCapacity) takeSlots(service region.ServiceID, lostMachine region.M
 }
 
 func (c *spareCapacity) isSuitable(host region.MachineID, original plan.Instance) bool {
-	if original.Port != 0 && slices.Contains(c.ports[host], original.Port) {
-		return false
+	for _, port := range c.compiled.GetPorts(original) {
+		if port != 0 && slices.Contains(c.ports[host], port) {
+			return false
+		}
 	}
 	_, lacksDependency := c.compiled.FindMissingLocalDependency(original, host)
 	return !lacksDependency

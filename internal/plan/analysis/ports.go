@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -15,7 +16,7 @@ import (
 
 const maxPortConflicts = 1000
 
-// PortConflict says that two instances declare one port on a machine, so the listener of one can
+// PortConflict says that two instances declare one port on a machine, as their own or their probe's, so the listener of one can
 // pass the probe of the other. It is no finding, because one of them may use only UDP,
 // and those of one service may use SO_REUSEPORT.
 type PortConflict struct {
@@ -40,36 +41,44 @@ type PortConflicts []PortConflict
 // that is probed through it. It ignores oneshot services, which have no probe, and gated ones, which may have addresses of their own.
 func FindPortConflicts(declared *manifest.Manifest, compiled *plan.Plan) PortConflicts {
 	conflicts := PortConflicts{}
-	isReported := map[[2]region.ServiceID]bool{}
+	isReported := map[servicePair]bool{}
 	owners := map[uint16]region.ServiceID{}
 	var usedPorts bitset.BitSet
+	hasProbePorts := slices.ContainsFunc(compiled.Services, func(service plan.Service) bool { return service.ProbePort != 0 })
 	for _, machine := range compiled.Machines {
-		if !hasRepeatedPort(compiled, machine.Instances, &usedPorts) {
+		if !hasProbePorts && !hasRepeatedPort(compiled, machine.Instances, &usedPorts) {
 			continue
 		}
 		clear(owners)
 		for _, id := range machine.Instances {
 			instance := compiled.Instances[id]
-			service := &declared.Services[instance.Service]
-			if instance.Port == 0 || service.Type == manifest.TypeOneshot || service.Type == manifest.TypeGated {
-				continue
-			}
-			owner, isOwned := owners[instance.Port]
-			if !isOwned || isProbedThroughPort(service) {
-				owners[instance.Port] = instance.Service
-			}
-			if pair := [2]region.ServiceID{owner, instance.Service}; isOwned && !isReported[pair] {
-				bothProbed := owner != instance.Service && isProbedThroughPort(service) && isProbedThroughPort(&declared.Services[owner])
-				conflict := PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, instance.Port, bothProbed, Location(service.Position)}
-				if len(conflicts) < maxPortConflicts {
-					isReported[pair], conflicts = true, append(conflicts, conflict)
-				} else if bothProbed { // CheckProbes must see one
-					return append(conflicts[:maxPortConflicts-1], conflict)
+			service, ports := &declared.Services[instance.Service], compiled.GetPorts(instance)
+			for _, port := range slices.Compact(ports[:]) {
+				if port == 0 || service.Type == manifest.TypeOneshot || service.Type == manifest.TypeGated {
+					continue
+				}
+				owner, isOwned := owners[port]
+				if !isOwned || isProbedThrough(service, port) {
+					owners[port] = instance.Service
+				}
+				bothProbed := owner != instance.Service && isProbedThrough(service, port) && isProbedThrough(&declared.Services[owner], port)
+				if pair := (servicePair{owner, instance.Service, bothProbed}); isOwned && !isReported[pair] {
+					conflict := PortConflict{service.Name, compiled.Services[owner].Name, machine.Name, port, bothProbed, Location(service.Position)}
+					if len(conflicts) < maxPortConflicts {
+						isReported[pair], conflicts = true, append(conflicts, conflict)
+					} else if bothProbed { // CheckProbes must see one
+						return append(conflicts[:maxPortConflicts-1], conflict)
+					}
 				}
 			}
 		}
 	}
 	return conflicts
+}
+
+type servicePair struct {
+	owner, other region.ServiceID
+	bothProbed   bool
 }
 
 // hasRepeatedPort reads no service's row, each of which is a cache miss. usedPorts is empty before and after.
@@ -86,8 +95,9 @@ func hasRepeatedPort(compiled *plan.Plan, instances []region.InstanceID, usedPor
 	return isRepeated
 }
 
-func isProbedThroughPort(service *manifest.Service) bool {
-	return slices.Contains([]manifest.ProbeKind{manifest.ProbeDefault, manifest.ProbeTCP, manifest.ProbeHTTP, manifest.ProbeGRPC}, service.Launch.Probe.Kind)
+// isProbedThrough takes one of the ports of an instance of service.
+func isProbedThrough(service *manifest.Service, port uint16) bool {
+	return service.Launch.Probe.UsesPort() && cmp.Or(service.Launch.Probe.Port, port) == port
 }
 
 // CheckProbes fails if a cluster with these conflicts would record an instance ready that is not.

@@ -80,7 +80,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"unready_timeout", s.UnreadyTimeout}, {"replace", s.Replace},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"start_together", s.StartTogether},
 		{"prepare", s.Prepare.IsDeclared}, {"prepare estimate", s.Prepare.Estimate}, {"prepare watts", s.Prepare.Watts}, {"prepare timeout", s.Prepare.Timeout},
-		{"exec probe or probe port", s.HasExecProbe},
+		{"exec probe or probe port", s.HasExecProbe}, {"probe port", s.ProbePort},
 	}}
 }
 

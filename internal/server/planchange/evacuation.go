@@ -197,7 +197,7 @@ func (e *evacuation) canHost(machine region.MachineID, id region.InstanceID, all
 	moved := e.plan.Instances[id]
 	conflicts := func(other region.InstanceID) bool {
 		placement := &e.plan.Instances[other]
-		return !allowsSibling && placement.Service == moved.Service || moved.Port != 0 && placement.Port == moved.Port
+		return !allowsSibling && placement.Service == moved.Service || e.plan.GetPorts(moved).Overlaps(e.plan.GetPorts(*placement))
 	}
 	if machine == moved.Machine || !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
 		return false

@@ -49,8 +49,12 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineI
 		return fmt.Errorf("%s is already on %s", name, machine.Name)
 	}
 	for _, other := range machine.Instances {
-		if port != 0 && active.Instances[other].Port == port {
+		switch shared := active.GetPorts(plan.Instance{Service: placement.Service, Port: port}).FindShared(active.GetPorts(active.Instances[other])); {
+		case shared == 0 || other == id:
+		case shared == port:
 			return Refuse("port %d of %s belongs to %s; choose another machine, or pass --port", port, machine.Name, active.FormatInstance(other))
+		default:
+			return Refuse("probe port %d of %s belongs to %s; choose another machine", shared, machine.Name, active.FormatInstance(other))
 		}
 	}
 	if dependency, isMissing := active.FindMissingLocalDependency(placement, machineID); isMissing {
