@@ -21,7 +21,7 @@ Five faults had one cause: the only thing that outlived the agent was its disk.
 | A process beside each instance | [Too many threads](grant-marker.md). |
 | One process beside each agent | **Chosen.** Real: 5.9 MB of private memory and 6 or 7 threads. |
 
-Only the chosen one was built. The holder decides nothing. It stores the records without decoding them, sums up the notifications of each grant, and copies pipes to logs.
+Only the chosen one was built. The holder's only decision is to end an `execve` whose permit has expired. It stores the records without decoding them, sums up the notifications of each grant, and copies pipes to logs.
 The state files remain as a second copy, written in the background, so either can be lost. Only the holder's record proves that a grant was not launched, because a launch waits for it.
 
 An instance's end of its pipe is open for reading too. The death of the holder therefore raises no SIGPIPE, and the agent finds the pipe again in `/proc/PID/fd`.

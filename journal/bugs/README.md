@@ -2,8 +2,22 @@
 
 One file for each bug that has had a fix. The open ones are the known issues of the README.
 
+- [An unkillable exec probe ended all supervision](agent-01-unkillable-probe.md)
+- [A wrapped command ran without its dependency](agent-03-wrapped-command-without-dependency.md)
+- [A stopped daemon became ready after an agent restart or pause](agent-04-stopped-daemon-ready.md)
 - [Two replacements shared one data directory](agent-07-replacements-share-directory.md)
 - [An adopted replacement lost its directory](agent-08-adopted-replacement-directory.md)
+- [Another program's listener passed the probe](agent-09-other-listener.md)
+- [An agent restart kept a hung instance listed](agent-11-restart-extends-hang.md)
+- [With `user`, an exec probe could not open /dev/stderr](agent-12-probe-cannot-open-stderr.md)
+- [An agent crash during a launch stalled the instance](agent-14-crash-during-launch.md)
+- [Notify messages were lost with the state holder](agent-15-notifications-lost.md)
+- [An exec probe whose execve blocked failed only after 10 s](agent-18-blocked-probe-launch.md)
+- [A slow execve completed while the agent was paused or dead](agent-23-slow-execve-with-paused-agent.md)
+- [A directory name that is not UTF-8 blocked every launch with `user`](agent-25-name-not-utf8.md)
+- [The idle holder discarded the proof that a grant was not launched](agent-26-idle-holder-drops-proof.md)
+- [An instance with more processes than the agent has descriptors stayed listed](agent-27-more-processes-than-descriptors.md)
+- [An agent restart reset two timers](agent-29-restart-resets-timers.md)
 - [A replacement of a service with a long name could not be launched](agent-31-long-replacement-name.md)
 - [Waiting DNS queries made HAProxy drop healthy backends](clients-01-waiting-dns-queries.md)
 - [Idle DNS connections locked out new clients](clients-02-idle-dns-connections.md)
@@ -12,9 +26,16 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Unbound blocked an agent long after its restart](clients-09-unbound-recipe.md)
 - [Large DNS answers delayed all lookups of the agent](clients-12-large-dns-answers.md)
 - [A request limit looked like an outage of the ledger](clients-61-request-limit-as-outage.md)
+- [A tentative IPv6 address counted as assigned](clients-04-tentative-address.md)
+- [An agent restart changed the offsets of a rotated log](clients-60-log-offset-after-restart.md)
+- [A shared port made an instance ready](earlier-1.6-shared-port.md)
+- [An instance whose settings were lost was never probed](earlier-2.8-unprobed-instance.md)
+- [A local user kept the agent from starting or launching](earlier-4.2-occupied-sockets.md)
 - [The checker's rule for a displaced duplicate was too wide](earlier-6.1-wide-duplicate-rule.md)
+- [A build without optimization failed to link](earlier-debug-build.md)
 - [An instance whose probe has its own port was never held](gated-04-probe-port-not-held.md)
 - [Instances that never ran counted as a drain](gated-07-added-instances-end-hold.md)
+- [In standby an `external` instance kept its old probe](gated-17-external-keeps-old-probe.md)
 - [A `oneshot`, a hung start and a port change escaped the hold](gated-18-other-missed-holds.md)
 - [The handover started refused and blocked services](gated-19-handover-starts-refused.md)
 - [A machine added while the region was armed got grants without its gate](gated-20-machine-added-while-armed.md)
@@ -58,7 +79,11 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A failover kept a dead machine listed for over 9 s](record-16-dead-machine-across-failover.md)
 - [In a large region the fallback to the ledger nodes came too late](record-17-late-fallback.md)
 - [A removed machine's DNS name kept resolving](record-18-removed-machine-in-dns.md)
+- [In standby an exec probe never got a new `env`](plans-14-observed-probe-keeps-env.md)
+- [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
+- [A passing loss of the address blocked a replacement](record-41-address-loss-blocks-replacement.md)
 - [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
+- [A replacement became ready through another service's listener](scheduler-04-replacement-shares-probe-port.md)
 - [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)
 - [A hung watch was confirmed as current](connectors-05-hung-watch.md)
 - [The host of a readiness probe was dropped](connectors-07-probe-host.md)

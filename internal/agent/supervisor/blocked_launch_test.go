@@ -126,7 +126,8 @@ func TestSlowExecEndsWhileTheAgentIsPaused(t *testing.T) {
 			if !isExecWaiting(lease) {
 				return false
 			}
-			for start := time.Now(); m.hasForkedProcess(); time.Sleep(10 * time.Millisecond) {
+			marked, _ := scanMarkers()
+			for start := time.Now(); slices.ContainsFunc(marked[m.buildMarker(firstGrant)], isBeforeExec); time.Sleep(10 * time.Millisecond) {
 				if time.Since(start) > 10*time.Second {
 					t.Error("the execve is still in progress 10 s after its last check")
 					break
@@ -140,13 +141,9 @@ func TestSlowExecEndsWhileTheAgentIsPaused(t *testing.T) {
 	})
 }
 
-// hasForkedProcess reports whether a live process of firstGrant has yet to complete its execve.
-func (m *testMachine) hasForkedProcess() bool {
-	marked, _ := scanMarkers()
-	return slices.ContainsFunc(marked[m.buildMarker(firstGrant)], func(pid int) bool {
-		stat, err := readStat(pid)
-		return err == nil && stat.State != "Z" && stat.Flags&forkedFlag != 0
-	})
+func isBeforeExec(pid int) bool {
+	stat, err := readStat(pid)
+	return err == nil && stat.State != "Z" && stat.Flags&forkedFlag != 0
 }
 
 func TestGrantIsReturnedIfTheAgentIsKilledBeforeItsCommandRuns(t *testing.T) {

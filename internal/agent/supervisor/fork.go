@@ -146,7 +146,8 @@ func (p *childProgram) fork() (pid, pidfd int, err error) {
 	return int(result), int(descriptor), nil
 }
 
-// cloneAndRun returns only in the parent. It and its callees must not enter the runtime.
+// cloneAndRun returns only in the parent. It and its callees must not enter the runtime. They call no
+// deeper than RawSyscall6, so that their frames fit the nosplit limit also in a build without optimization.
 //
 //go:nosplit
 //go:norace
@@ -156,17 +157,57 @@ func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
 	if pid != 0 || errno != 0 {
 		return pid, errno
 	}
-	p.runCalls(p.descriptorCalls)
-	// A child that blocks must not keep the agent's lock, listeners and connections open.
-	_, _, errno = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0)
-	if errno != 0 {
+	if p.runCalls(p.descriptorCalls) {
+		p.closeDescriptors()
+		if p.readPermit() && p.runCalls(p.setupCalls) {
+			p.resetSignals()
+			p.message.Stage = stagePermit
+			for p.sendMessage(); p.readPermit() && p.tryExec(); {
+				p.sendMessage()
+			}
+		}
+	}
+	if p.message.Errno != 0 {
+		p.sendMessage()
+	}
+	for {
+		exitChild()
+	}
+}
+
+// runCalls returns false after a failure, which it stores in p.message.
+//
+//go:nosplit
+//go:norace
+func (p *childProgram) runCalls(calls []childCall) bool {
+	for index := range calls {
+		call := &calls[index]
+		if _, _, errno := syscall.RawSyscall6(call.number, call.arguments[0], call.arguments[1], call.arguments[2], 0, 0, 0); errno != 0 {
+			p.message = childMessage{call.stage, uint32(errno)}
+			return false
+		}
+	}
+	return true
+}
+
+// closeDescriptors keeps a child that blocks from holding the agent's lock, listeners and connections.
+//
+//go:nosplit
+//go:norace
+func (p *childProgram) closeDescriptors() {
+	if _, _, errno := syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0); errno != 0 {
 		for descriptor := uintptr(controlDescriptor + 1); descriptor < p.descriptorLimit; descriptor++ { // before Linux 5.9
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)
 		}
 	}
-	p.readPermit()
-	p.runCalls(p.setupCalls)
-	// A signal for the agent's process group may be pending. Ignoring it discards it.
+}
+
+// resetSignals first ignores each signal, which discards one that is pending for the agent's process group.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func (p *childProgram) resetSignals() {
 	for signal := uintptr(1); signal <= signalCount; signal++ {
 		for p.defaultAction[0] = 2; p.defaultAction[0] > 0; {
 			p.defaultAction[0]-- // SIG_IGN, then SIG_DFL
@@ -174,50 +215,39 @@ func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
 		}
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, uintptr(unsafe.Pointer(&p.noSignals)), 0, signalSetBytes, 0, 0)
-	for {
-		p.sendMessage(stagePermit, 0)
-		p.readPermit()
-		_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&p.now)), 0, 0, 0, 0)
-		if clock.Instant(p.now.Sec*1e9+p.now.Nsec) <= p.permit {
-			_, _, errno = syscall.RawSyscall6(unix.SYS_EXECVE, uintptr(unsafe.Pointer(p.path)),
-				uintptr(unsafe.Pointer(&p.arguments[0])), uintptr(unsafe.Pointer(&p.environment[0])), 0, 0, 0)
-			p.sendMessage(stageExec, errno)
-		}
-	}
 }
 
-//go:nosplit
-//go:norace
-func (p *childProgram) runCalls(calls []childCall) {
-	for index := range calls {
-		call := &calls[index]
-		if _, _, errno := syscall.RawSyscall6(call.number, call.arguments[0], call.arguments[1], call.arguments[2], 0, 0, 0); errno != 0 {
-			p.sendMessage(call.stage, errno)
-		}
-	}
-}
-
-// sendMessage exits after a failure.
+// tryExec returns true if the permit has expired, and false after a failure, which it stores in p.message.
 //
 //go:nosplit
 //go:norace
 //go:nocheckptr
-func (p *childProgram) sendMessage(stage childStage, errno syscall.Errno) {
-	p.message = childMessage{stage, uint32(errno)}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, controlDescriptor, uintptr(unsafe.Pointer(&p.message)), unsafe.Sizeof(p.message), 0, 0, 0)
-	if errno != 0 {
-		exitChild()
+func (p *childProgram) tryExec() (needsPermit bool) {
+	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&p.now)), 0, 0, 0, 0)
+	if clock.Instant(p.now.Sec*1e9+p.now.Nsec) > p.permit {
+		return true
 	}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_EXECVE, uintptr(unsafe.Pointer(p.path)),
+		uintptr(unsafe.Pointer(&p.arguments[0])), uintptr(unsafe.Pointer(&p.environment[0])), 0, 0, 0)
+	p.message = childMessage{stageExec, uint32(errno)}
+	return false
 }
 
 //go:nosplit
 //go:norace
 //go:nocheckptr
-func (p *childProgram) readPermit() {
+func (p *childProgram) sendMessage() {
+	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, controlDescriptor, uintptr(unsafe.Pointer(&p.message)), unsafe.Sizeof(p.message), 0, 0, 0)
+}
+
+// readPermit returns false if the parent has closed the socket.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func (p *childProgram) readPermit() bool {
 	length, _, _ := syscall.RawSyscall6(unix.SYS_READ, controlDescriptor, uintptr(unsafe.Pointer(&p.permit)), unsafe.Sizeof(p.permit), 0, 0, 0)
-	if length != unsafe.Sizeof(p.permit) {
-		exitChild()
-	}
+	return length == unsafe.Sizeof(p.permit)
 }
 
 //go:nosplit

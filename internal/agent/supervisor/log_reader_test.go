@@ -59,7 +59,9 @@ func TestReadLogContinuesAcrossRotations(t *testing.T) {
 	expectOutput(client.LogQuery{Offset: new(int64(3000))}, maxLogBytes+int(current.Size()), true)
 	m.reopen()
 	expectOutput(client.LogQuery{TailLines: 700}, 700_000, false)
-	expectOutput(client.LogQuery{Offset: new(int64(len(written)))}, int(current.Size()), true)
+	expectOutput(client.LogQuery{Offset: new(int64(8_000_000))}, 1_005_000, false)
+	expectOutput(client.LogQuery{Offset: new(int64(len(written)))}, 0, false)
+	expectOutput(client.LogQuery{Offset: new(int64(len(written) + 1))}, int(current.Size()), true)
 }
 
 func TestRotationLosesNoConcurrentOutput(t *testing.T) {

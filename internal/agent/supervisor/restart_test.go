@@ -3,14 +3,12 @@ package supervisor
 import (
 	"context"
 	"log/slog"
-	"os"
 	"os/exec"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/testsupport"
 )
@@ -74,21 +72,6 @@ func TestRestartKeepsFirstReadinessAndStopTimeoutOfSurvivors(t *testing.T) {
 	}
 	if m.GetFirstReadyTimes()[firstGrant] == 0 {
 		t.Error("the time of the first readiness is lost")
-	}
-}
-
-func TestLogOffsetSurvivesRotationAndRestart(t *testing.T) {
-	t.Parallel()
-	m := newTestMachine(t, newShellSpec(""))
-	m.reopen()
-	m.createFile("directory")
-	path, size := m.findLogPath(0), int64(maxLogBytes+100)
-	requireSuccess(t, os.WriteFile(path, make([]byte, size), fileMode))
-	requireSuccess(t, m.rotateLog(path))
-	m.reopen()
-	chunk, err := m.ReadLog(0, client.LogQuery{})
-	if err != nil || chunk.NextOffset != size {
-		t.Errorf("NextOffset = %d, %v; expected %d", chunk.NextOffset, err, size)
 	}
 }
 

@@ -61,10 +61,10 @@ func listNamedSockets(prefix string) (sockets []namedSocket, _ error) {
 			return nil, err
 		}
 		for _, message := range messages {
-			switch {
-			case message.Header.Type == unix.NLMSG_DONE:
+			switch message.Header.Type {
+			case unix.NLMSG_DONE:
 				return sockets, nil
-			case message.Header.Type == unix.NLMSG_ERROR:
+			case unix.NLMSG_ERROR:
 				return nil, errors.New("the kernel has no unix_diag")
 			}
 			if socket := decodeNamedSocket(message.Data); strings.HasPrefix(socket.name, prefix) {

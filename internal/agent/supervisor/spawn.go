@@ -187,14 +187,14 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 		if err := c.runPreconditionCheck(); err != nil {
 			return isWaiting || isPermitted && c.wrappedPath != "", err
 		}
-		if c.notePermit != nil {
+		if !isPermitted && c.afterCheck != nil {
+			c.afterCheck()
+		}
+		if c.notePermit != nil && clock.Now() < expiry {
 			c.notePermit(expiry)
 		}
 		if isWaiting {
 			continue
-		}
-		if !isPermitted && c.afterCheck != nil {
-			c.afterCheck()
 		}
 		c.reportPath("executable", cmp.Or(c.wrappedPath, c.path))
 		isPermitted = true

@@ -1,0 +1,7 @@
+# A shared port made an instance ready
+
+- **Found by:** a model checking the promises from outside.
+- **Symptom:** An instance that never listened was listed through the listener of a neighbor with an `exec` probe.
+- **Cause:** A port that two instances declare had no guard.
+- **Fix:** After a successful probe through such a port, the agent checks whose processes hold the listener. That reads the host's socket table at each such probe. Two instances without marked processes remain indistinguishable.
+- **Test:** `TestListenerOfAnotherInstancePassesNoProbe`; `1.6` of script `agent/90`.
