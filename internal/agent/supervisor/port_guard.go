@@ -114,8 +114,8 @@ func (g *portGuard) checkSharedPort(ctx context.Context, a *attempt) error {
 	}
 	g.sharedListeners, g.sharedFailure = listeners, nil
 	for id, sharer := range sharers {
-		// The processes of an instance with another supervisor have no marker.
-		if !isHolder[a.grant.Instance] && (isHolder[id] || sharer.isExternal() && !a.spec.isExternal()) {
+		// The processes of an external instance have no marker. A gated one may have its own address.
+		if !isHolder[a.grant.Instance] && (isHolder[id] || sharer.Type == manifest.TypeExternal && !a.spec.isExternal()) {
 			g.sharedFailure = fmt.Errorf("it does not listen on %s, which %s/%d declares too; give one of them another port", endpoint, sharer.ServiceName, sharer.Index)
 		}
 	}
