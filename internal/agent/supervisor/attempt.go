@@ -31,15 +31,6 @@ func newLatch() latch {
 	return latch{done: done, set: sync.OnceFunc(func() { close(done) })}
 }
 
-func (l latch) isSet() bool {
-	select {
-	case <-l.done:
-		return true
-	default:
-		return false
-	}
-}
-
 // An attempt is the life cycle of one grant.
 type attempt struct {
 	supervisor       *Supervisor

@@ -45,7 +45,7 @@ func (a *attempt) listPortSharers(port uint16) map[region.InstanceID]Spec {
 func (s *Supervisor) isRunning(id region.InstanceID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.attempts[id] != nil && !s.attempts[id].finished.isSet()
+	return s.attempts[id] != nil && !hasFired(s.attempts[id].finished)
 }
 
 // findForeignListeners must run before the launch. It exempts an external instance, whose supervisor may

@@ -33,7 +33,7 @@ func (s *Supervisor) forgetReclaimed(former map[region.InstanceID]Spec) {
 }
 
 func (s *Supervisor) forgetAttempt(id region.InstanceID) {
-	if a := s.attempts[id]; a != nil && (!a.finished.isSet() || a.record.Phase.IsOpen()) {
+	if a := s.attempts[id]; a != nil && (!hasFired(a.finished) || a.record.Phase.IsOpen()) {
 		return
 	}
 	delete(s.attempts, id)
