@@ -325,10 +325,7 @@ func (a *attempt) runStopCommand(ctx context.Context) error {
 	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay); {
 		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
 		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
-		stopCommand, err := a.awaitAuxiliaryCommand(commandContext, a.getStopCommand())
-		if err == nil {
-			err = a.runAuxiliary(commandContext, stopCommand, a.startLoggedProcess)
-		}
+		err := a.runLoggedCommand(commandContext, a.getStopCommand())
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			break

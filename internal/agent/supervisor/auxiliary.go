@@ -49,6 +49,15 @@ func (a *attempt) awaitEarlierProbes(ctx context.Context) error {
 	return nil
 }
 
+// runLoggedCommand is runAuxiliary for a command whose output goes to the instance's log.
+func (a *attempt) runLoggedCommand(ctx context.Context, arguments []string) error {
+	auxiliary, err := a.awaitAuxiliaryCommand(ctx, arguments)
+	if err != nil {
+		return err
+	}
+	return a.runAuxiliary(ctx, auxiliary, a.startLoggedProcess)
+}
+
 // runAuxiliary runs an exec probe or a stop_command until it exits or ctx ends. It kills what remains of the
 // command, and does not wait for that after ctx has ended.
 func (a *attempt) runAuxiliary(ctx context.Context, auxiliary command, start func(context.Context, command, marker) (*process, error)) (err error) {

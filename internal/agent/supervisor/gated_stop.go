@@ -61,7 +61,7 @@ func (a *attempt) requeueUnit(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxStopRetryDelay)
 	defer cancel()
-	if err := a.runAuxiliary(ctx, []string{"/bin/systemctl", "start", "--no-block", "--", a.gated.callerID}, a.startLoggedProcess); err != nil {
+	if err := a.runLoggedCommand(ctx, []string{"/bin/systemctl", "start", "--no-block", "--", a.gated.callerID}); err != nil {
 		a.logger.Error("cannot start a stopped unit again; run systemctl start", "unit", a.gated.callerID, "error", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/testsupport"
@@ -95,17 +96,23 @@ func TestExitIsReportedAfterDescendantsHaveEnded(t *testing.T) {
 	})
 }
 
+func getLastScanTime() clock.Instant {
+	lastScan.Lock()
+	defer lastScan.Unlock()
+	return lastScan.startedAt
+}
+
 func testDescendantsEnd(t *testing.T) {
 	spec := newShellSpec(workerScript + `sh -c 'trap "" TERM; echo $$ >ignoring; exec sleep 600' & ` + readyScript)
 	spec.StopTimeout = 200 * time.Millisecond
 	m := launchOne(t, spec)
 	m.expectPhases(region.PhaseRunning)
 	worker, ignoring := m.openPIDFile("worker"), m.openPIDFile("ignoring")
-	scannedAt := lastScan.startedAt
+	scannedAt := getLastScanTime()
 	m.openPIDFile("pid").sendSignal(unix.SIGKILL)
 	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
 	expectExited(t, true, worker, ignoring)
-	if children.isSubreaper && lastScan.startedAt != scannedAt {
+	if children.isSubreaper && getLastScanTime() != scannedAt {
 		t.Error("the exit of a child caused a scan of /proc")
 	}
 }

@@ -18,12 +18,13 @@ func (m *testMachine) loseSavedState() {
 }
 
 func TestAdoptionSparesDaemonizedExternalService(t *testing.T) {
-	spec := newShellSpec(`prlimit --pid $$ --rss=unlimited --locks=unlimited
+	spec := newShellSpec(`echo $PPID >wrapper; prlimit --pid $$ --rss=unlimited --locks=unlimited
 perl -MPOSIX -e 'exit if fork; setsid; system "echo $$ >pid; : >ready"; sleep 600'`)
 	spec.Type, spec.StopCommand = manifest.TypeExternal, []string{"sh", "-c", "kill -0 $(cat pid); echo $? >status"}
 	m := launchOne(t, spec)
 	m.expectPhases(region.PhaseRunning)
-	daemon := m.openPIDFile("pid")
+	daemon, wrapperPID := m.openPIDFile("pid"), parseNumbers([]string{m.readFile("wrapper")})[0]
+	waitUntil(t, "the exit of the wrapper", func() bool { return !isWrapper(wrapperPID) }) // the race detector delays it by 1 s
 	m.loseSavedState()
 	m.reopenExpecting(region.PhaseAdopted)
 	m.expectPhases(region.PhaseRunning)
