@@ -64,7 +64,7 @@ func (t *instanceTracker) followPlan(next *plan.Plan) {
 		}
 		for _, attempt := range []region.InstanceID{id, id.PreparationID()} {
 			if int(id) < t.plan.CountInstances() && t.table.GetState(attempt).Generation < next.BaseGeneration { // it is the former instance's
-				t.table.SetState(region.InstanceState{Grant: region.Grant{Instance: attempt}}, 0)
+				t.table.SetState(region.InstanceState{Grant: region.Grant{Instance: attempt}}, next.Instances[id].Machine, 0)
 			}
 		}
 		start, entry := t.config.Scenario.GetStart(next.Instances[id].Service, next.GetOrdinal(id), next.GetService(id).StartEstimate), t.table.GetInstance(id)
@@ -228,7 +228,7 @@ func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceSta
 	change := countMembers(t.table.GetState(state.Instance).Phase) - countMembers(state.Phase)
 	t.table.Services[t.plan.GetServiceID(state.Instance)].MissingMembers.Add(change)
 	t.setServing(state.Instance, state.Phase.IsReady() && !t.table.GetInstance(state.Instance).IsHung.Load())
-	t.table.SetState(state, ipc.Nanoseconds(now))
+	t.table.SetState(state, t.getPlacement(state.Instance).Machine, ipc.Nanoseconds(now))
 }
 
 func (t *instanceTracker) recordEvent(now clock.Instant, kind history.Kind, attempt *liveAttempt) {

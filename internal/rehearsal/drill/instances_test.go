@@ -70,3 +70,12 @@ func TestReportedExitOfLiveFakeDoesNotHideDuplicate(t *testing.T) {
 		t.Errorf("event kinds = %v, expected two starts and no exit", kinds)
 	}
 }
+
+func TestTableHidesTheAttemptOfAnotherMachine(t *testing.T) {
+	table := startPairMonitor(t, nil).table
+	running := region.InstanceState{Grant: region.Grant{Generation: 1}, Phase: region.PhaseRunning}
+	table.SetState(running, 5, 0)
+	if own, other := table.GetHostedState(0, 5), table.GetHostedState(0, 1); own != running || other.Phase != region.PhaseIdle {
+		t.Errorf("GetHostedState = %v on its machine and %v on another, expected running and idle", own, other)
+	}
+}

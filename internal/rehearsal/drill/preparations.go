@@ -20,7 +20,7 @@ func (t *instanceTracker) applyPreparationPhase(now clock.Instant, state region.
 		t.recordPreparationEvent(now, history.PreparationExit, state.Grant)
 	}
 	if t.table != nil {
-		t.table.SetState(state, ipc.Nanoseconds(now))
+		t.table.SetState(state, t.plan.Instances[state.Instance.Original()].Machine, ipc.Nanoseconds(now))
 	}
 }
 
@@ -34,7 +34,7 @@ func (t *instanceTracker) cutPreparation(now clock.Instant, instance region.Inst
 		t.applyPreparationPhase(now, region.InstanceState{Grant: attempt.grant, Phase: region.PhaseExited}, 0)
 	}
 	if t.table != nil && t.table.GetState(id).Phase != region.PhaseIdle {
-		t.table.SetState(region.InstanceState{Grant: region.Grant{Instance: id}}, ipc.Nanoseconds(now))
+		t.table.SetState(region.InstanceState{Grant: region.Grant{Instance: id}}, t.plan.Instances[id.Original()].Machine, ipc.Nanoseconds(now))
 	}
 }
 

@@ -32,7 +32,7 @@ func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []
 	var inventory []region.InstanceState
 	for _, instance := range l.listHosted(config) {
 		_, hasSpec := supervisor.FindSpec(config.Specs, instance)
-		switch state := l.table.GetState(instance); {
+		switch state := l.table.GetHostedState(instance, config.Machine); {
 		case state.Phase.IsOpen() && !hasSpec: // the agent fetches the spec of such a replacement, and opens another runner
 			inventory = append(inventory, region.InstanceState{Grant: state.Grant, Phase: region.PhaseAdopted})
 		case state.Phase != region.PhaseIdle:

@@ -86,7 +86,7 @@ func (l *link) openFakeRunner(config supervisor.Config) (supervisor.Runner, []re
 // new agent has not found.
 func (l *link) recordVanishedProcesses(config supervisor.Config, inventory []region.InstanceState, kind ipc.Kind) {
 	for _, instance := range l.listHosted(config) {
-		state, spec := l.table.GetState(instance), config.Specs[instance]
+		state, spec := l.table.GetHostedState(instance, config.Machine), config.Specs[instance]
 		isAdopted := func(found region.InstanceState) bool { return found.Grant == state.Grant && found.Phase.IsOpen() }
 		if state.Phase.IsOpen() && !spec.Type.HasOtherSupervisor() && !slices.ContainsFunc(inventory, isAdopted) {
 			state.Phase = region.PhaseExited

@@ -49,6 +49,7 @@ type Instance struct {
 	// The drill derives these from the messages, so they agree with the history wherever an agent is killed.
 	PhaseTime         atomic.Int64
 	generation, phase atomic.Uint32
+	machine           atomic.Uint32 // a plan change may give the row to an instance of another machine
 	IsHung            atomic.Bool
 	IsBlocked         atomic.Bool // a hard dependency with scope: machine is gone
 }
@@ -60,9 +61,20 @@ func (t *Table) GetState(instance region.InstanceID) region.InstanceState {
 	return region.InstanceState{Grant: grant, Phase: region.Phase(entry.phase.Load())}
 }
 
-// SetState stores the latest attempt of an instance, which entered its phase at phaseTime.
-func (t *Table) SetState(state region.InstanceState, phaseTime Nanoseconds) {
+// GetHostedState is GetState, but returns PhaseIdle for an attempt of another machine. An agent with an outdated plan
+// holds the IDs of its former instances.
+func (t *Table) GetHostedState(instance region.InstanceID, machine region.MachineID) region.InstanceState {
+	// SetState stores the machine first, so it is read last.
+	if state := t.GetState(instance); t.GetInstance(instance).machine.Load() == uint32(machine) {
+		return state
+	}
+	return region.InstanceState{Grant: region.Grant{Instance: instance}}
+}
+
+// SetState stores the latest attempt of an instance, which entered its phase on machine at phaseTime.
+func (t *Table) SetState(state region.InstanceState, machine region.MachineID, phaseTime Nanoseconds) {
 	entry := t.GetInstance(state.Instance)
+	entry.machine.Store(uint32(machine))
 	entry.generation.Store(uint32(state.Generation))
 	entry.phase.Store(uint32(state.Phase))
 	entry.PhaseTime.Store(int64(phaseTime))
