@@ -39,6 +39,8 @@ type CoreConfig struct {
 	RecordsPreparations bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
 	HasPassedGate bool
+	// HasOutlivedContact is as in ledger.Registration.
+	HasOutlivedContact bool
 	// AssumesCallers stands for a lumen wait that always waits for each declared gated instance.
 	AssumesCallers bool
 	// Speed scales the durations of the manifest. 0 means 1.
@@ -68,6 +70,7 @@ type Output struct {
 type localGrant struct {
 	region.InstanceState
 	sequence            region.Sequence   // of its last change
+	readySequence       region.Sequence   // of its last change to a ready phase
 	receivedGeneration  region.Generation // the newest that an assignment has shown
 	stoppedGeneration   region.Generation // the newest whose stop has been output
 	preemptedGeneration region.Generation // the newest whose preemption has been output
@@ -87,6 +90,7 @@ type Core struct {
 	hasAdopted    bool                 // an output has had HasRegistered
 	grants        map[region.InstanceID]localGrant
 	sequence      region.Sequence
+	acknowledged  region.Sequence
 	unreported    []region.InstanceID // changed after the acknowledged sequence number
 	observed      []region.InstanceID // probed without a grant
 	unreadyTimers []unreadyTimer
@@ -194,6 +198,7 @@ func (c *Core) acceptAcknowledgements(now clock.Instant, update *protocol.Update
 			return
 		}
 		c.callers.acknowledge(acknowledgement.Sequence)
+		c.acknowledged = max(c.acknowledged, acknowledgement.Sequence)
 		unreportedCount := len(c.unreported)
 		c.unreported = slices.DeleteFunc(c.unreported, func(id region.InstanceID) bool { return c.grants[id].sequence <= acknowledgement.Sequence })
 		if len(c.unreported) < unreportedCount {
@@ -267,6 +272,9 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 	}
 	c.sequence++
 	local.InstanceState, local.sequence = state, c.sequence
+	if state.Phase.IsReady() {
+		local.readySequence = c.sequence
+	}
 	c.grants[state.Instance] = local
 	c.subscription.NoteReport()
 	c.recordGrantEvent(now, state.Grant, history.Event{Kind: history.ReportSent, Phase: state.Phase, Sequence: c.sequence})
@@ -339,7 +347,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 	switch {
 	case c.registration != 0:
 		report := ledger.Report{
-			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listStates(c.unreported)),
+			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listUnreportedStates()),
 			IsAtGate: c.isAtGate, Callers: c.callers.getUnacknowledged(),
 		}
 		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getAttestedIndex(), StagedVersion: c.getStagedVersion()})
@@ -351,8 +359,21 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Nonce:         c.config.Nonce,
 			Inventory:     c.listStates(c.listHosted()),
 			HasPassedGate: c.config.HasPassedGate,
+
+			HasOutlivedContact: c.config.HasOutlivedContact,
 		})
 	}
+}
+
+// listUnreportedStates puts an unacknowledged readiness before the unready phase that has followed it. The ledger ends a start
+// only on readiness, because an adopted instance can be unready without ever having been ready. It applies both in one entry.
+func (c *Core) listUnreportedStates() (states []region.InstanceState) {
+	for _, id := range c.unreported {
+		if local := c.grants[id]; local.Phase.IsUnready() && local.readySequence > c.acknowledged {
+			states = append(states, region.InstanceState{Grant: local.Grant, Phase: region.PhaseWarming})
+		}
+	}
+	return append(states, c.listStates(c.unreported)...)
 }
 
 func (c *Core) listStates(instances []region.InstanceID) (states []region.InstanceState) {

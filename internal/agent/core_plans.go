@@ -44,14 +44,23 @@ func (c *Core) forgetReclaimed(next *plan.Plan) {
 	maps.DeleteFunc(c.grants, func(id region.InstanceID, _ localGrant) bool { return isReclaimed(id) })
 }
 
+// isOfLaterPlan reports whether only a plan after compiled can place grant on machine. An older grant that
+// compiled does not place there is of a former instance, whose ID has passed to another machine.
+func isOfLaterPlan(compiled *plan.Plan, machine region.MachineID, grant region.Grant) bool {
+	return !compiled.CanRunOn(grant.Instance, machine) && grant.Generation >= compiled.BaseGeneration
+}
+
 // takeReclaimedGrants returns, once, the open grants whose IDs have passed to other machines. Only a false fence of a
 // removed machine leaves one. The ledger stops all else that such a machine runs, and cannot name these.
 func (c *Core) takeReclaimedGrants() (grants []region.Grant) {
-	if c.assignment == nil || !c.assignment.IsFenced {
+	if c.assignment == nil {
 		return nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.grants)) {
-		if local := c.grants[id]; local.Phase.IsOpen() && !c.isOwn(local.Grant) && local.stoppedGeneration != local.Generation {
+		local := c.grants[id]
+		// An earlier agent may have lifted the fence, and ended before it sent the signal.
+		isReclaimed := !c.isOwn(local.Grant) && (c.assignment.IsFenced || !isOfLaterPlan(c.config.Plan, c.config.Machine, local.Grant))
+		if local.Phase.IsOpen() && isReclaimed && local.stoppedGeneration != local.Generation {
 			local.stoppedGeneration = local.Generation
 			c.grants[id], grants = local, append(grants, local.Grant)
 		}

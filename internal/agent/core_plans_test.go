@@ -16,3 +16,18 @@ func TestGrantOfAnEarlierPlanIsReturned(t *testing.T) {
 		t.Errorf("reported states = %v, expected %v", actual, expected)
 	}
 }
+
+// P3. An earlier agent has lifted the fence.
+func TestGrantOfAReusedRowIsStoppedAndNeedsNoLaterPlan(t *testing.T) {
+	former := region.InstanceState{Grant: region.Grant{Instance: 0, Generation: 2}, Phase: region.PhaseRunning}
+	a := newTestAgent(t, former)
+	a.config.Plan.BaseGeneration = 3
+	if isOfLaterPlan(a.config.Plan, 1, former.Grant) || !isOfLaterPlan(a.config.Plan, 1, region.Grant{Instance: 0, Generation: 4}) {
+		t.Error("isOfLaterPlan does not separate the generations 2 and 4 at BaseGeneration 3")
+	}
+	earlierAgent := a.buildUpdate(3)
+	earlierAgent.Assignments[0].Nonce++
+	if stops := a.expectLaunches(earlierAgent).Stops; !slices.Equal(stops, []region.Grant{former.Grant}) {
+		t.Errorf("stops = %v, expected %v", stops, former.Grant)
+	}
+}

@@ -200,3 +200,19 @@ func TestGrantOfAHeldInstanceIsReturned(t *testing.T) {
 		t.Errorf("reported states = %v, expected %v", actual, expected)
 	}
 }
+
+func TestReportKeepsAnUnacknowledgedReadiness(t *testing.T) {
+	a := newTestAgent(t)
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.ReportState(a.now, buildState(1, region.PhaseRunning))
+	a.ReportState(a.now, buildState(1, region.PhaseUnready))
+	expected := []region.InstanceState{buildState(1, region.PhaseWarming), buildState(1, region.PhaseUnready)}
+	for acknowledged := range region.Sequence(2) {
+		a.now = a.now.Add(feed.HeartbeatInterval)
+		update := a.buildUpdate(1)
+		update.Assignments[0].Sequence = acknowledged
+		if actual := a.expectLaunches(update).Request.Heartbeats[0].Instances; !slices.Equal(actual, expected[acknowledged:]) {
+			t.Errorf("states after sequence %d = %v, expected %v", acknowledged, actual, expected[acknowledged:])
+		}
+	}
+}

@@ -50,6 +50,7 @@ type process struct {
 	gate    gateFiles
 	calls   *callDriver
 	pauses  pauseWatch
+	contact contactWatch
 	witness witnessHost
 
 	inspections chan inspection
@@ -131,7 +132,7 @@ func (p *process) openRunner(ctx context.Context, files *datadir.PlanFiles) (_ s
 		}
 		p.setActiveFiles(files)
 		runner, inventory, err := p.adoptInstances(ctx, files)
-		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return !files.Plan.CanRunOn(state.Instance, p.machine) }) {
+		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return isOfLaterPlan(files.Plan, p.machine, state.Grant) }) {
 			return runner, inventory, err
 		}
 		// A registration without them would close their grants (P3).
@@ -196,6 +197,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts, FirstReadyTimes: firstReadyTimes,
+		HasOutlivedContact: p.loadLostContact(),
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address
@@ -277,6 +279,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		p.checkRoutes(core, &routes)
 		p.synchronizeGate(core)
 		now := clock.Now()
+		p.followContact(now, core)
 		output := core.Flush(now)
 		if output.HasRegistered {
 			// A relay stays fresh for seconds after the quorum is lost. Only the registration proves a quorum since this process began.

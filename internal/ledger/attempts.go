@@ -72,7 +72,9 @@ func (s *State) applyRestartRequest(id region.InstanceID) {
 	placement, phase := s.GetPlacement(id), s.GetInstance(id).Phase
 	canRestart := !s.isStandby && !s.isPaused && !placement.IsRemoved && !s.GetInstance(id).IsHeld() &&
 		s.machines[placement.Machine].Owner == OwnerLumen
-	if canRestart && phase.IsUnready() && s.services[placement.Service].Stopping == 0 {
+	// An agent that ended before its report of the readiness had committed leaves the record in PhaseStarting.
+	isUnready := phase.IsUnready() || phase == region.PhaseStarting && s.HasRules(Version3)
+	if canRestart && isUnready && s.services[placement.Service].Stopping == 0 {
 		s.orderStop(id)
 	}
 }

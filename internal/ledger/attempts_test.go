@@ -75,3 +75,11 @@ func TestRestartRequestStopsOneUnreadyInstanceOfAService(t *testing.T) {
 		t.Errorf("%d failures after an ordered stop, expected 0", actual)
 	}
 }
+
+func TestUnreadyTimeoutRestartsAnInstanceWhoseReadinessWasNotRecorded(t *testing.T) {
+	l := newRunningLedger(t, formatMachines(1))
+	l.expectWave("db/0")
+	l.registerAgent(m1, "first", l.buildState("db/0", region.PhaseUnready))
+	l.reportPhase("db/0", region.PhaseUnreadyTimedOut)
+	l.expectStops("db/0")
+}

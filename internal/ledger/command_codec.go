@@ -68,6 +68,8 @@ func EncodeRegistrations(registrations []Registration) []*lumenpb.Registration {
 			Nonce:         uint64(registration.Nonce),
 			Inventory:     EncodeInstanceStates(registration.Inventory),
 			HasPassedGate: registration.HasPassedGate,
+
+			HasOutlivedContact: registration.HasOutlivedContact,
 		}
 	})
 }
@@ -91,6 +93,8 @@ func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]
 			Nonce:         region.Nonce(message.Nonce),
 			Inventory:     inventory,
 			HasPassedGate: message.HasPassedGate,
+
+			HasOutlivedContact: message.HasOutlivedContact,
 		})
 	}
 	return registrations, nil

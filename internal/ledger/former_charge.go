@@ -66,18 +66,23 @@ func (s *State) accountFormerCharge(id region.InstanceID, sign int32) {
 
 func (s *State) carryWatts(next *plan.Plan) formerCharges {
 	return s.carryCharges(s.plans.formerWatts, next, len(s.plan.Services), describeWatts,
+		func(id uint32) bool {
+			return slices.ContainsFunc(s.plan.ListServiceInstances(region.ServiceID(id)), s.mayHaveUnknownGrant)
+		},
 		func(id uint32) []region.InstanceID { return s.plan.ListServiceInstances(region.ServiceID(id)) })
 }
 
 func (s *State) carryDomains(next *plan.Plan) formerCharges {
 	return s.carryCharges(s.plans.formerDomains, next, len(s.plan.Machines), describeDomain,
+		func(id uint32) bool { return s.machines[id].IsUnaccounted },
 		func(id uint32) []region.InstanceID { return s.plan.ListHostedInstances(region.MachineID(id)) })
 }
 
 // carryCharges adds the rows that next changes, and drops the entries that no open grant needs. The
 // generation has been raised.
 func (s *State) carryCharges(
-	charges formerCharges, next *plan.Plan, rowCount int, describe func(*plan.Plan, uint32) formerCharge, listInstances func(uint32) []region.InstanceID,
+	charges formerCharges, next *plan.Plan, rowCount int, describe func(*plan.Plan, uint32) formerCharge,
+	mayHaveUnknownGrant func(uint32) bool, listInstances func(uint32) []region.InstanceID,
 ) formerCharges {
 	charges = slices.Clone(charges)
 	for id := range uint32(rowCount) {
@@ -88,6 +93,9 @@ func (s *State) carryCharges(
 	}
 	slices.SortStableFunc(charges, func(a, b formerCharge) int { return cmp.Compare(a.id, b.id) })
 	return slices.DeleteFunc(charges, func(charge formerCharge) bool {
+		if s.unaccountedCount > 0 && s.HasRules(Version3) && mayHaveUnknownGrant(charge.id) {
+			return false
+		}
 		return !slices.ContainsFunc(listInstances(charge.id), func(id region.InstanceID) bool {
 			return s.hasOpenGrant(id) && s.instances[id].Generation < charge.endGeneration
 		})

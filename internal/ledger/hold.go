@@ -34,6 +34,10 @@ const (
 	lastingHolds = HoldPredecessor | HoldDowntime
 )
 
+// HoldRemovalStop stops each grant of a removed instance or of its replacements that a registration reveals. It stands in for
+// HoldStopping while a machine is unaccounted, and ends when the instance is declared again. setInstance keeps it.
+const HoldRemovalStop Hold = 1 << 4
+
 // IsHeld reports whether a stop order bars new grants of the instance.
 func (i Instance) IsHeld() bool { return i.Hold&HoldGrants != 0 }
 
@@ -278,3 +282,6 @@ func (s *State) accountHold(placement plan.Instance, instance Instance, sign int
 		s.downtimeHoldCount += int(sign)
 	}
 }
+
+// CountStopping returns the number of open grants on a machine whose stop is ordered.
+func (s *State) CountStopping(machine region.MachineID) int { return int(s.stoppingCounts[machine]) }

@@ -34,14 +34,12 @@ func (s *State) CheckSuccessor(next *plan.Plan) error {
 			return err
 		}
 	}
-	hasRecord := func(id region.InstanceID) bool {
-		return s.GetInstance(id).Phase != region.PhaseIdle && !s.canDropCompletion(id)
-	}
-	for id := range s.plan.Services {
-		// The type decides what closes a grant, so a change could close one whose process lives (P3).
-		if service := &s.plan.Services[id]; service.Type != next.Services[id].Type &&
-			slices.ContainsFunc(slices.Concat(s.plan.ListServiceInstances(region.ServiceID(id)), s.ListServiceReplacements(region.ServiceID(id))), hasRecord) {
-			return fmt.Errorf("the type of service %s cannot change while it has running or completed instances; run lumen stop service/%[1]s first, or rename it", service.Name)
+	for id := range region.ServiceID(len(s.plan.Services)) {
+		if s.plan.Services[id].Type == next.Services[id].Type {
+			continue
+		}
+		if err := s.checkTypeChange(id); err != nil {
+			return err
 		}
 	}
 	for id := range s.plan.Machines {
@@ -59,10 +57,20 @@ func (s *State) IsMachineIdle(id region.MachineID) bool {
 
 func (s *State) hasOpenGrant(id region.InstanceID) bool { return s.GetInstance(id).Phase.IsOpen() }
 
-// MayRun reports whether an instance of the plan may have a process, so that it cannot be moved.
+// MayRun reports whether an instance of the plan may have a process on its machine, also at a former port, so that it cannot be moved.
 func (s *State) MayRun(id region.InstanceID) bool {
+	predecessor, exists := s.findAwaitedPredecessor(id)
+	return s.mayRunAtPlacement(id) || exists && s.plan.Instances[predecessor].Machine == s.plan.Instances[id].Machine
+}
+
+func (s *State) mayRunAtPlacement(id region.InstanceID) bool {
 	machine := &s.machines[s.plan.Instances[id].Machine]
 	return s.mayHaveProcess(id) || machine.IsUnaccounted || s.mayRunWithoutGrant(s.plan.Instances[id].Machine, id)
+}
+
+// IsLeftToOtherScheduler reports whether, outside standby, an instance that is moved to a live machine would get no grant there.
+func (s *State) IsLeftToOtherScheduler(machine region.MachineID, id region.InstanceID) bool {
+	return !s.isStandby && s.machines[machine].Status.IsConfirmed() && !s.IsOwnedByLumen(machine, id)
 }
 
 // checkVacated fails unless an instance certainly has no process (P3).
@@ -70,7 +78,7 @@ func (s *State) checkVacated(id region.InstanceID) error {
 	machineID := s.plan.Instances[id].Machine
 	machine, machineName, name := &s.machines[machineID], s.plan.Machines[machineID].Name, s.plan.FormatInstance(id)
 	switch {
-	case !s.MayRun(id):
+	case !s.mayRunAtPlacement(id):
 		return nil
 	case !machine.Status.IsConfirmed():
 		return fmt.Errorf("%s may still run on %s, which is silent; make sure that the machine is powered off, and run lumen fence %[2]s first", name, machineName)
@@ -94,6 +102,9 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	next, err := staged.Decode()
 	if err == nil {
 		err = s.CheckSuccessor(next)
+	}
+	if err == nil && activation.HoldsTakeovers && s.HasRules(Version3) { // a grant may have opened since the leader's check
+		err = s.CheckTakeovers(next, activation.StopsRemoved, activation.Event.Action == SyncAction && s.isStandby)
 	}
 	s.changes.PlanRefusal = err
 	if err != nil {
@@ -120,16 +131,9 @@ func (s *State) applyActivation(activation *PlanActivation) {
 
 	for id := range region.ServiceID(len(next.Services)) {
 		s.expireWaiversOfTarget(id)
-		if activation.StopsRemoved {
-			for _, instance := range next.ListServiceInstances(id)[len(next.Services[id].Instances):] {
-				s.orderStop(instance)
-			}
-		}
 	}
-	for _, id := range s.ListReplacements() {
-		if activation.StopsRemoved && (s.GetPlacement(id).IsRemoved || next.Machines[s.GetPlacement(id).Machine].IsRemoved) {
-			s.orderStop(id)
-		}
+	if activation.StopsRemoved {
+		s.stopRemoved()
 	}
 	s.stops.isOutdated = true // the edges may have changed
 	s.advanceStops()

@@ -96,3 +96,43 @@ func TestRecoveryDoesNotChargeARevokedMachine(t *testing.T) {
 	l.State = deriveState(l.plan, NewRecoverySnapshot(l.plan, 1, l.budgets).records)
 	l.expectDraw(0, 10)
 }
+
+// P2
+func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
+	l := newRunningLedger(t, strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1))
+	l.startInstance("db/1")
+	exit := l.buildReport("db/1", region.PhaseExited)
+	l.applyWithReuse(formatMachines(1))
+	l.expectDraw(0, 501)
+	l.applyBatch(Batch{Reports: []Report{exit}})
+	l.applyWithReuse(formatMachines(1))
+	l.expectDraw(0, 0)
+}
+
+func TestReplacementAvoidsThePortOfARemovedInstance(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: web, replace: always, port: 80, machines: [m1, m2]}]")
+	l.startInstance("web/1")
+	exit := l.buildReport("web/1", region.PhaseExited)
+	l.applyServices("{name: web, replace: always, port: 80, machines: [m1]}")
+	canHostBefore := l.CanHost(m2, 0)
+	l.applyBatch(Batch{Reports: []Report{exit}})
+	if canHostBefore || !l.CanHost(m2, 0) {
+		t.Errorf("CanHost = %t and then %t, expected true only after the exit of the removed instance", canHostBefore, l.CanHost(m2, 0))
+	}
+}
+
+func TestUpgradeKeepsTheStopOfAMachineUntilItsNextBoot(t *testing.T) {
+	l := newRunningLedger(t, formatMachines(2))
+	l.applyBatch(Batch{Version: Version2, Controls: []Control{l.buildControl(ActionStop, "m1")}})
+	l.raiseGeneration()
+	if !l.IsMachineStopped(m1) || l.IsMachineStopped(m2) {
+		t.Errorf("IsMachineStopped = %t for m1 and %t for m2 after the upgrade, expected only m1", l.IsMachineStopped(m1), l.IsMachineStopped(m2))
+	}
+	l.registerAgent(m1, "first")
+	l.expectStopHolds("db/0")
+	l.registerAgent(m1, "second")
+	l.expectStopHolds("")
+	if l.IsMachineStopped(m1) {
+		t.Error("IsMachineStopped(m1) = true after its reboot")
+	}
+}

@@ -28,8 +28,27 @@ func (r *records) inheritDirectoryRecords(next *plan.Plan, id region.InstanceID)
 		if r.GetPreparation(id) == PreparationPending && r.GetPreparation(user) != PreparationPending {
 			r.preparations.states[id] = PreparationSkipped
 		}
-		if heir, former := &r.instances[id], &r.instances[user]; heir.Phase == region.PhaseIdle && former.Phase == region.PhaseCompleted {
-			heir.Phase, heir.Generation, former.Phase = region.PhaseCompleted, max(heir.Generation, former.Generation), region.PhaseIdle
+		passCompletion(&r.instances[id], &r.instances[user])
+	}
+}
+
+// inheritLateCompletion is inheritDirectoryRecords for a oneshot that was still running at the activation.
+func (s *State) inheritLateCompletion(id region.InstanceID) {
+	if !s.HasRules(Version3) || s.plan.Instances[id].IsRemoved {
+		return
+	}
+	for _, user := range s.plan.ListDirectoryUsers(id) {
+		if heir, former := s.instances[id], s.instances[user]; passCompletion(&heir, &former) {
+			s.setInstance(user, former)
+			s.setInstance(id, heir)
 		}
 	}
+}
+
+func passCompletion(heir, former *Instance) (isPassed bool) {
+	isPassed = heir.Phase == region.PhaseIdle && former.Phase == region.PhaseCompleted
+	if isPassed {
+		heir.Phase, heir.Generation, former.Phase = region.PhaseCompleted, max(heir.Generation, former.Generation), region.PhaseIdle
+	}
+	return isPassed
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -85,4 +86,41 @@ func TestStopPermitsAnotherTypeForACompletedOneshot(t *testing.T) {
 	if actual := l.getRecord("job/0").Phase; actual != region.PhaseIdle {
 		t.Errorf("phase of the daemon = %v, expected idle", actual)
 	}
+}
+
+func TestCompletionAfterAPortChangePassesOn(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: job, type: oneshot, machines: [m1], port: 1}]")
+	l.expectWave("job/0")
+	completion := l.buildReport("job/0", region.PhaseCompleted)
+	l.changeServices("{name: job, type: oneshot, machines: [m1], port: 2}", true, "")
+	l.applyBatch(Batch{Reports: []Report{completion}})
+	l.expectPhase("job/0", region.PhaseCompleted)
+}
+
+func TestStopFollowsTheDataDirectory(t *testing.T) {
+	const body = regiontest.TwoMachines + "services: [{name: db, machines: [m1, m1]}]"
+	l := newRunningLedger(t, body)
+	changePorts := func(first, second uint16) {
+		declared := regiontest.CompilePlan(t, body)
+		declared.Instances[0].Port, declared.Instances[1].Port = first, second
+		l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Declare(declared, true) }), "")
+	}
+	changePorts(1, 2)
+	changePorts(3, 4)
+	l.submitControl(ActionStop, "db/0")
+	changePorts(2, 1)
+	l.expectStopHolds("db/1")
+	l.applyServices("")
+	changePorts(3, 4)
+	l.expectStopHolds("db/0")
+}
+
+func TestRowOfAStoppedInstanceIsNotReused(t *testing.T) {
+	const first = regiontest.TwoMachines + "services: [{name: db, machines: [m1]}, {name: web, machines: [m1]}]"
+	l := newRunningLedger(t, first)
+	l.submitControl(ActionStop, "db")
+	l.applyWithReuse(regiontest.TwoMachines + "services: [{name: web, machines: [m1]}]")
+	l.applyWithReuse(regiontest.TwoMachines + "services: [{name: web, machines: [m1, m2]}]")
+	l.applyWithReuse(first)
+	l.expectStopHolds("db/0")
 }

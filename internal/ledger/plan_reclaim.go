@@ -22,7 +22,9 @@ func (s *State) BuildUnusedFilter() func(region.InstanceID) bool {
 		// An unaccounted machine may run any replacement.
 		machine := s.plan.Instances[id].Machine
 		isFenced := s.machines[machine].IsFenced && !s.plan.IsRevoked(machine)
-		return !s.mayHaveProcess(id) && !hasReplacement[id] && !isFenced && s.unaccountedCount == 0
+		// A stop order must still hold the instance if it is declared again.
+		isHeld := s.HasRules(Version3) && s.instances[id].IsHeld() && !s.plan.IsRevoked(machine)
+		return !s.mayHaveProcess(id) && !hasReplacement[id] && !isFenced && !isHeld && s.unaccountedCount == 0
 	}
 }
 

@@ -18,7 +18,7 @@ type Successor struct {
 
 // DeriveSuccessor returns the state under the staged plan, and visits every instance. It returns nil if no valid plan is staged.
 func (s *State) DeriveSuccessor() *Successor {
-	earlier := State{plan: s.plan, records: s.records}
+	earlier := State{plan: s.plan, records: s.records, unaccountedCount: s.unaccountedCount}
 	if earlier.plans.staged == nil {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -26,4 +27,20 @@ func (s *State) dropCompletionsOfFormerTypes(next *plan.Plan) {
 			}
 		}
 	}
+}
+
+// checkTypeChange fails if a service may have a grant. The type decides what closes one, so a change could close one whose process lives (P3).
+func (s *State) checkTypeChange(service region.ServiceID) error {
+	name, instances := s.plan.Services[service].Name, s.plan.ListServiceInstances(service)
+	hasRecord := func(id region.InstanceID) bool {
+		return s.GetInstance(id).Phase != region.PhaseIdle && !s.canDropCompletion(id)
+	}
+	if s.HasRules(Version3) && slices.ContainsFunc(instances, s.mayHaveUnknownGrant) {
+		return fmt.Errorf("the type of service %s cannot change while it may run on a machine that has not registered since lumen recover; "+
+			"start or fence the machines that lumen status lists as unaccounted, or rename it", name)
+	}
+	if slices.ContainsFunc(slices.Concat(instances, s.ListServiceReplacements(service)), hasRecord) {
+		return fmt.Errorf("the type of service %s cannot change while it has running or completed instances; run lumen stop service/%[1]s first, or rename it", name)
+	}
+	return nil
 }

@@ -97,6 +97,12 @@ func TestSharedFeedNeedsAllOfItsEvidence(t *testing.T) {
 			l.rebootMachines(m2, m3)
 			l.rebootMachines(m2, m3)
 		}, 30},
+		"they rebooted one after another without a quorum": {func(l testLedger) {
+			l.applyBatch(Batch{Time: l.Time() + time.Minute, TermStart: TermStartCold})
+			l.rebootMachines(m2, m3)
+			l.applyBatch(Batch{Registrations: []Registration{{Machine: m4, Previous: l.machines[m4].Registration, BootID: "second", Nonce: 1, HasOutlivedContact: true}}})
+			l.confirmMachine(m4, l.index)
+		}, 30},
 		"a minority has rebooted": {func(l testLedger) { cutSite(l); l.rebootMachines(m2, m3) }, 30},
 		"they rebooted one after another": {func(l testLedger) {
 			l.suspendMachines(0, m1, m5)

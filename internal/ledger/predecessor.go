@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,19 +17,34 @@ func (i Instance) AwaitsPredecessor() bool { return i.Hold&HoldPredecessor != 0 
 // instance id of compiled starts (P3): one with its data directory, or any if its service has one instance.
 // compiled is Plan or its successor.
 func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (predecessor region.InstanceID, exists bool) {
-	placement, declaredCount := compiled.Instances[id], len(compiled.GetService(id).Instances)
-	candidates := compiled.ListServiceInstances(placement.Service)[declaredCount:]
-	if declaredCount > 1 {
-		candidates = compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):]
-	}
-	for _, removed := range candidates {
+	for _, removed := range listPredecessors(compiled, id) {
 		machine := compiled.Instances[removed].Machine
-		mayRun := int(removed) < len(s.instances) && s.mayHaveProcess(removed) || int(machine) < len(s.machines) && s.machines[machine].IsUnaccounted
-		if mayRun && (declaredCount == 1 || compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id)) {
+		if int(removed) < len(s.instances) && s.mayHaveProcess(removed) || int(machine) < len(s.machines) && s.machines[machine].IsUnaccounted {
 			return removed, true
 		}
 	}
 	return 0, false
+}
+
+// listPredecessors returns the candidates of FindPredecessor. The result may alias the plan.
+func listPredecessors(compiled *plan.Plan, id region.InstanceID) (predecessors []region.InstanceID) {
+	placement := compiled.Instances[id]
+	if len(compiled.GetService(id).Instances) == 1 {
+		return compiled.ListServiceInstances(placement.Service)[1:]
+	}
+	for _, removed := range compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):] {
+		if compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id) {
+			predecessors = append(predecessors, removed)
+		}
+	}
+	return predecessors
+}
+
+func (s *State) findAwaitedPredecessor(id region.InstanceID) (predecessor region.InstanceID, exists bool) {
+	if !s.instances[id].AwaitsPredecessor() {
+		return 0, false
+	}
+	return s.FindPredecessor(s.plan, id)
 }
 
 // listTakeovers pairs each instance that next adds with the removed one whose role it takes: the other
@@ -81,7 +97,21 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGate
 				name, next.Machines[next.Instances[origin].Machine].Name)
 		}
 	}
-	return s.checkOrphanedReplacements(next, willStop)
+	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop))
+}
+
+// checkRelocatedTakeovers fails if next moves an instance that waits for a predecessor to a placement where it would not (P3).
+func (s *State) checkRelocatedTakeovers(next *plan.Plan, willWait map[region.InstanceID]bool) error {
+	for _, relocation := range plan.ListRelocations(s.plan, next) {
+		predecessor, exists := s.findAwaitedPredecessor(relocation.Origin)
+		if !exists || next.IsDeclared(predecessor) || willWait[relocation.Destination] && slices.Contains(listPredecessors(next, relocation.Destination), predecessor) {
+			continue
+		}
+		former := s.plan.Instances[predecessor]
+		return fmt.Errorf("%s may still run at its former placement on %s; wait for its exit, or, if the machine is powered off, run lumen fence %[2]s first",
+			s.plan.FormatInstance(relocation.Origin), s.plan.Machines[former.Machine].Name)
+	}
+	return nil
 }
 
 // checkOrphanedReplacements fails if next removes the original of a running replacement, which would then leave
@@ -135,6 +165,7 @@ func (s *State) releaseTakeovers() {
 			waiting = append(waiting, id)
 		} else {
 			s.setHold(id, s.instances[id].Hold&^HoldPredecessor)
+			s.inheritLateCompletion(id)
 		}
 	}
 	s.takeovers = waiting

@@ -115,3 +115,30 @@ func TestPlanThatDeclaresThePredecessorAgainEndsTheHold(t *testing.T) {
 		t.Errorf("record of db/0 = %+v, expected no HoldPredecessor", record)
 	}
 }
+
+// P3
+func TestMoveIsRefusedWhileTheFormerPortMayRun(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]")
+	l.startInstance("db/0")
+	exit := l.buildReport("db/0", region.PhaseExited)
+	l.changeServices("{name: db, machines: [m1, m2], port: 2}", true, "")
+	moveInstance := func(expectedText string) {
+		activation := l.stagePlan(func(successor *plan.Successor) { successor.Move(regiontest.FindInstance(l.plan, "db/0"), m2, 3) })
+		activation.HoldsTakeovers = true
+		l.expectActivation(activation, expectedText)
+	}
+	if !l.MayRun(regiontest.FindInstance(l.plan, "db/0")) {
+		t.Error("MayRun(db/0) = false while its predecessor has an open grant")
+	}
+	moveInstance("former placement on m1")
+	l.applyBatch(Batch{Reports: []Report{exit}})
+	moveInstance("")
+}
+
+func TestActivationRefusesATakeoverFromAGrantThatOpenedDuringStaging(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	activation := l.stageManifest(regiontest.TwoMachines + "services: [{name: db, machines: [m2]}]")
+	activation.HoldsTakeovers = true
+	l.expectWave("db/0")
+	l.expectActivation(activation, "--stop-removed")
+}

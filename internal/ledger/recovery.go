@@ -1,7 +1,11 @@
 package ledger
 
 import (
+	"slices"
+	"sort"
+
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -34,22 +38,61 @@ func (s *State) HasPauseOrStop() bool {
 	return s.isPaused || s.IsRegionStopped() || s.hasHeldInstance()
 }
 
-// chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw.
-// max_starts is no bound, because it does not limit the instances in their warmup.
-func (u *usage) chargeWorstCase(machine region.MachineID, sign region.Milliwatts) {
-	var watts region.Milliwatts
-	for _, id := range u.plan.ListHostedInstances(machine) {
-		watts += u.getWorstCase(id)
-	}
-	u.charge(machine, sign*(watts+region.Milliwatts(u.plan.Machines[machine].SpareSlots)*u.maxReplacementWatts))
+// mayHaveUnknownGrant reports whether an unaccounted machine may run an instance, or a replacement of it.
+func (s *State) mayHaveUnknownGrant(id region.InstanceID) bool {
+	return s.unaccountedCount > 0 && (s.machines[s.plan.Instances[id].Machine].IsUnaccounted || s.plan.GetService(id).Replace != manifest.ReplaceNever)
 }
 
-func (u *usage) getWorstCase(id region.InstanceID) region.Milliwatts {
-	// An earlier plan may have admitted any service.
-	if service := u.plan.GetService(id); service.Admission == plan.Admitted || u.plan.Revision.ChangeCount > 0 {
-		return max(service.StartWatts, service.Prepare.Watts)
+// chargeWorstCase adds (sign +1) or removes (sign -1) the most that a machine's instances can draw, once in each domain that
+// their grants may have. max_starts is no bound, because it does not limit the instances in their warmup.
+func (s *State) chargeWorstCase(machine region.MachineID, sign region.Milliwatts) {
+	watts := region.Milliwatts(s.plan.Machines[machine].SpareSlots) * s.getWorstReplacement()
+	for _, id := range s.plan.ListHostedInstances(machine) {
+		watts += s.getWorstCase(id)
 	}
-	return 0
+	for _, domain := range s.listWorstCaseDomains(machine) {
+		s.usage.draw[domain] += sign * watts
+	}
+}
+
+// listPossibleCharges returns the entries of a row under which an unaccounted machine may hold a grant.
+func (s *State) listPossibleCharges(charges formerCharges, id uint32) formerCharges {
+	if !s.HasRules(Version3) {
+		return nil
+	}
+	start := sort.Search(len(charges), func(i int) bool { return charges[i].id >= id })
+	return charges[start:sort.Search(len(charges), func(i int) bool { return charges[i].id > id })]
+}
+
+func (s *State) listWorstCaseDomains(machine region.MachineID) []region.DomainID {
+	domains := slices.Clone(s.plan.GetDomainPath(machine))
+	for _, former := range s.listPossibleCharges(s.plans.formerDomains, uint32(machine)) {
+		domains = append(domains, s.plan.Domains[former.domain].Path...)
+	}
+	slices.Sort(domains)
+	return slices.Compact(domains)
+}
+
+func (s *State) getWorstReplacement() region.Milliwatts {
+	watts := s.usage.maxReplacementWatts
+	for _, former := range s.plans.formerWatts {
+		if s.HasRules(Version3) && s.plan.Services[former.id].Replace != manifest.ReplaceNever {
+			watts = max(watts, former.startWatts)
+		}
+	}
+	return watts
+}
+
+func (s *State) getWorstCase(id region.InstanceID) region.Milliwatts {
+	service := s.plan.GetService(id)
+	if service.Admission != plan.Admitted && s.plan.Revision.ChangeCount == 0 { // an earlier plan may have admitted any service
+		return 0
+	}
+	watts := max(service.StartWatts, service.Prepare.Watts)
+	for _, former := range s.listPossibleCharges(s.plans.formerWatts, uint32(s.plan.GetServiceID(id))) {
+		watts = max(watts, former.startWatts)
+	}
+	return watts
 }
 
 // accountCarriedGrant takes back the part of an open grant's charge that the worst case of its machine already covers.
@@ -57,8 +100,21 @@ func (s *State) accountCarriedGrant(machine region.MachineID, id region.Instance
 	if !s.machines[machine].IsUnaccounted || !s.hasOpenGrant(id) {
 		return
 	}
-	if watts, domain := s.getGrantCharge(id); domain == s.plan.Machines[machine].Domain {
-		s.usage.charge(machine, -region.Milliwatts(sign)*min(watts, s.usage.getWorstCase(id)))
+	if watts, domain := s.getGrantCharge(id); domain == s.plan.Machines[machine].Domain || s.HasRules(Version3) {
+		s.usage.chargeDomain(domain, -region.Milliwatts(sign)*min(watts, s.getWorstCase(id)))
+	}
+}
+
+// accountWorstCases adds (sign +1) or removes (sign -1) all that is charged because machines are unaccounted.
+func (s *State) accountWorstCases(sign int32) {
+	for machine := range region.MachineID(len(s.machines)) {
+		if !s.machines[machine].IsUnaccounted {
+			continue
+		}
+		s.chargeWorstCase(machine, region.Milliwatts(sign))
+		for _, id := range s.plan.ListHostedInstances(machine) {
+			s.account(id, sign)
+		}
 	}
 }
 
@@ -74,7 +130,7 @@ func (s *State) releaseWorstCase(id region.MachineID) {
 	if s.machines[id].IsUnaccounted {
 		s.updateMachine(id, func(machine *Machine) { machine.IsUnaccounted = false })
 		s.unaccountedCount--
-		s.usage.chargeWorstCase(id, -1)
+		s.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
 		for _, instance := range s.plan.Machines[id].Instances {
 			s.ready.SetRecorded(instance, s.mayBeReady(instance))

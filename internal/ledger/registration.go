@@ -14,6 +14,8 @@ type Registration struct {
 	Inventory []region.InstanceState
 	// HasPassedGate means that some ledger has opened the machine's gate in this boot.
 	HasPassedGate bool
+	// HasOutlivedContact means that an earlier boot kept running for over FeedOutageWindow after its last contact with the ledger.
+	HasOutlivedContact bool
 }
 
 // AcceptsRegistration reports whether a registration would replace its machine's current one.
@@ -41,7 +43,7 @@ func (s *State) applyRegistration(registration *Registration) {
 		}
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)
-		machine.noteNewBoot()
+		machine.noteNewBoot(registration.HasOutlivedContact && s.HasRules(Version3))
 		formerBootIndex := machine.BootIndex
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		s.setUnpowered(registration.Machine, false)
@@ -71,6 +73,7 @@ func (s *State) applyRegistration(registration *Registration) {
 			s.setPreparation(id, PreparationPending)
 		}
 		s.rebindInstance(id, inventory[id])
+		s.applyRemovalStop(id)
 		s.rebindPreparation(id, inventory)
 	}
 	if machine.IsFenced {

@@ -90,11 +90,16 @@ func (s *State) HasReplacement(id region.InstanceID) bool {
 // The replacement of a removed instance counts as removed, unless Plan.DeclaresGatedPlacement.
 func (s *State) GetPlacement(id region.InstanceID) plan.Instance {
 	if id.IsReplacement() {
-		placement := s.plan.LocateInstance(id, s.replacements[id].machine)
-		placement.IsRemoved = placement.IsRemoved && (!s.HasRules(Version3) || !s.plan.DeclaresGatedPlacement(placement))
-		return placement
+		return s.locateReplacement(s.plan, id)
 	}
 	return s.plan.Instances[id]
+}
+
+// locateReplacement is GetPlacement under compiled, which is Plan or its successor.
+func (s *State) locateReplacement(compiled *plan.Plan, id region.InstanceID) plan.Instance {
+	placement := compiled.LocateInstance(id, s.replacements[id].machine)
+	placement.IsRemoved = placement.IsRemoved && (!s.HasRules(Version3) || !compiled.DeclaresGatedPlacement(placement))
+	return placement
 }
 
 func (s *State) addReplacement(added plan.Replacement, generation region.Generation) {

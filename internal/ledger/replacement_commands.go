@@ -179,6 +179,10 @@ func (s *State) isPortTakenBeside(host region.MachineID, original region.Instanc
 	isRival := func(id region.InstanceID) bool {
 		return id.Original() != original && ports.Overlaps(s.getPorts(s.plan, s.plan.Instances[id.Original()]))
 	}
+	isRunningRival := func(id region.InstanceID) bool { return isRival(id) && s.hasOpenGrant(id) }
+	if removed := s.plan.ListHostedInstances(host)[len(s.plan.Machines[host].Instances):]; s.HasRules(Version3) && slices.ContainsFunc(removed, isRunningRival) {
+		return true
+	}
 	return ports != plan.Ports{} && (ports.Overlaps(plan.Ports{plan.RelayPort}) || slices.ContainsFunc(s.plan.Machines[host].Instances, isRival) || slices.ContainsFunc(hosted, isRival))
 }
 

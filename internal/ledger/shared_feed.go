@@ -23,6 +23,9 @@ const (
 // an overloaded leader, and one failover.
 const outageWindow = 15 * time.Second
 
+// FeedOutageWindow is the time within which the machines of a shared feed must lose power.
+const FeedOutageWindow = outageWindow
+
 // contact is what the ledger last knew of one boot of a machine.
 type contact struct {
 	// bootIndex is the machine's BootIndex, or 0 if that boot has never been confirmed.
@@ -31,6 +34,8 @@ type contact struct {
 	heardIndex region.LedgerIndex
 	// end is the entry that last ended its confirmation.
 	end Moment
+	// hasOutlivedContact is as in Registration. end then does not date a loss of power: a cold term start suspends all machines at once.
+	hasOutlivedContact bool
 }
 
 // feedOutage is a silence of most machines of a domain, from which they returned with new boot IDs.
@@ -43,7 +48,8 @@ type feedOutage struct {
 
 // isSurvivedBy reports whether a boot from before the outage was heard after it.
 func (outage feedOutage) isSurvivedBy(c contact) bool {
-	return c.bootIndex != 0 && c.bootIndex <= outage.heardIndex && (c.heardIndex >= outage.end.Index || c.end.Time > outage.end.Time+outageWindow)
+	hasRunLonger := c.end.Time > outage.end.Time+outageWindow || c.hasOutlivedContact && c.end.Index >= outage.end.Index
+	return c.bootIndex != 0 && c.bootIndex <= outage.heardIndex && (c.heardIndex >= outage.end.Index || hasRunLonger)
 }
 
 // noteConfirmation, noteSilence and noteNewBoot keep a machine's contacts. Entries of format version 1 have none.
@@ -56,17 +62,18 @@ func (s *State) noteConfirmation(confirmation Confirmation) {
 
 func (s *State) noteSilence(machine *Machine) {
 	if !s.isVersion1Entry {
-		machine.presentBoot = contact{machine.BootIndex, max(machine.presentBoot.heardIndex, s.watermark), Moment{s.index, s.Time()}}
+		machine.presentBoot = contact{machine.BootIndex, max(machine.presentBoot.heardIndex, s.watermark), Moment{s.index, s.Time()}, false}
 	}
 }
 
-func (m *Machine) noteNewBoot() {
+func (m *Machine) noteNewBoot(hasOutlivedContact bool) {
 	if m.presentBoot.bootIndex == 0 {
 		return
 	}
 	if m.presentBoot.end.Time-m.previousBoots[0].end.Time > outageWindow {
 		m.previousBoots[1] = m.previousBoots[0]
 	}
+	m.presentBoot.hasOutlivedContact = hasOutlivedContact
 	m.previousBoots[0], m.presentBoot = m.presentBoot, contact{}
 }
 
@@ -75,7 +82,7 @@ func (s *State) findFeedOutage(machines []region.MachineID) (feedOutage, bool) {
 	var returned []contact
 	for _, id := range machines {
 		for _, previous := range s.machines[id].previousBoots {
-			if previous.bootIndex != 0 {
+			if previous.bootIndex != 0 && !previous.hasOutlivedContact {
 				returned = append(returned, previous)
 			}
 		}
@@ -161,10 +168,13 @@ func (c contact) encode() *lumenpb.MachineContact {
 	if c == (contact{}) {
 		return nil
 	}
-	return &lumenpb.MachineContact{BootIndex: uint64(c.bootIndex), HeardIndex: uint64(c.heardIndex), EndIndex: uint64(c.end.Index), EndTime: int64(c.end.Time)}
+	return &lumenpb.MachineContact{
+		BootIndex: uint64(c.bootIndex), HeardIndex: uint64(c.heardIndex), EndIndex: uint64(c.end.Index), EndTime: int64(c.end.Time),
+		HasOutlivedContact: c.hasOutlivedContact,
+	}
 }
 
 func decodeContact(message *lumenpb.MachineContact) contact {
 	end := Moment{region.LedgerIndex(message.GetEndIndex()), time.Duration(message.GetEndTime())}
-	return contact{region.LedgerIndex(message.GetBootIndex()), region.LedgerIndex(message.GetHeardIndex()), end}
+	return contact{region.LedgerIndex(message.GetBootIndex()), region.LedgerIndex(message.GetHeardIndex()), end, message.GetHasOutlivedContact()}
 }

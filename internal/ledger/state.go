@@ -159,7 +159,7 @@ func (s *State) accountMachine(id region.MachineID, sign int) {
 	s.countUndecided(id, sign)
 	if s.machines[id].IsUnaccounted {
 		s.unaccountedCount += sign
-		s.usage.chargeWorstCase(id, region.Milliwatts(sign))
+		s.chargeWorstCase(id, region.Milliwatts(sign))
 	}
 }
 
@@ -203,7 +203,7 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 		return
 	}
 	previous := s.instances[id]
-	const keptHolds = lastingHolds | HoldCaller
+	const keptHolds = lastingHolds | HoldCaller | HoldRemovalStop
 	updated.Hold = updated.Hold&^keptHolds | previous.Hold&keptHolds
 	if s.HasRules(Version3) { // only releaseInstance ends a stop order
 		updated.Hold |= previous.Hold & HoldGrants

@@ -8,6 +8,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -172,8 +173,8 @@ func (s *State) restoreStops(machine region.MachineID) {
 	}
 }
 
-// carryStops gives each row that next adds the order of the instance that it continues: the one of its service that next
-// removes from its machine, or else its own from before its removal. A move requires a stop, and so ends it.
+// carryStops gives each row that next adds the order of the instance that it continues: that of pairContinuedInstances,
+// or else one that had its data directory before an earlier removal. A move requires a stop, and so ends it.
 func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.InstanceID) {
 	if !s.HasRules(Version3) {
 		return
@@ -187,34 +188,24 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		hasNoOrder[relocation.Origin], hasNoOrder[relocation.Destination] = true, true
 		carried.instances[relocation.Origin].Hold &^= HoldGrants
 	}
-	getLocation := func(id region.InstanceID) plan.Instance {
-		return plan.Instance{Service: next.Instances[id].Service, Machine: next.Instances[id].Machine}
+	isHeld := func(id region.InstanceID) bool {
+		return int(id) < len(s.instances) && !hasNoOrder[id] && s.instances[id].IsHeld()
 	}
-	var added []region.InstanceID
-	removed := map[plan.Instance][]region.InstanceID{}
-	for id := range region.InstanceID(len(next.Instances)) {
-		switch wasDeclared, isDeclared := int(id) < len(s.instances) && !s.plan.Instances[id].IsRemoved, !next.Instances[id].IsRemoved; {
-		case isDeclared && !wasDeclared:
-			added = append(added, id)
-		case wasDeclared && !isDeclared:
-			removed[getLocation(id)] = append(removed[getLocation(id)], id)
-		}
-	}
-	origins := map[region.InstanceID]region.InstanceID{}
-	for _, change := range plan.ListPortChanges(s.plan, next) {
-		origins[change.Destination] = change.Origin
-	}
-	for _, id := range added {
-		origin, isPortChange := origins[id]
-		if !isPortChange {
+	origins := pairContinuedInstances(s.plan, next)
+	for _, id := range plan.ListAddedInstances(s.plan, next) {
+		origin, isPaired := origins[id]
+		if !isPaired {
 			origin = id
-			if candidates := removed[getLocation(id)]; len(candidates) > 0 {
-				origin, removed[getLocation(id)] = candidates[0], candidates[1:]
+			if users := next.ListDirectoryUsers(id); slices.ContainsFunc(users, isHeld) {
+				origin = users[slices.IndexFunc(users, isHeld)]
 			}
 		}
 		index, machineIndex := region.LedgerIndex(0), carried.machines[next.Instances[id].Machine].stopIndex
 		switch record := &carried.instances[id]; {
-		case int(origin) < len(s.instances) && !hasNoOrder[origin] && s.instances[origin].IsHeld():
+		case isHeld(origin):
+			if former := &carried.instances[origin]; !former.Phase.IsOpen() || former.IsStopping() { // or lumen start would leave a copy
+				former.Hold &^= HoldGrants
+			}
 			record.Hold, index = record.Hold|HoldGrants, s.stopRecords.getIndex(origin)
 		case !s.plan.HasMachine(next.Instances[id].Machine, next.Machines[next.Instances[id].Machine].Name):
 			record.Hold &^= HoldGrants
@@ -233,6 +224,30 @@ func (s *State) findServiceStopIndex(id region.ServiceID) region.LedgerIndex {
 		return 0
 	}
 	return max(1, s.stopRecords.getIndex(s.plan.Services[id].Instances[0]))
+}
+
+// pairContinuedInstances returns, by instance that next adds, the one that next removes in its favor. The data directory identifies
+// an instance. Stateless and gated ones pass on none, and are paired by service and machine in the order of their indexes.
+func pairContinuedInstances(active, next *plan.Plan) map[region.InstanceID]region.InstanceID {
+	origins, isPaired := map[region.InstanceID]region.InstanceID{}, map[region.InstanceID]bool{}
+	for _, transfer := range plan.ListDirectoryTransfers(active, next) {
+		origins[transfer.Destination], isPaired[transfer.Origin], isPaired[transfer.Destination] = transfer.Origin, true, true
+	}
+	getLocation := func(id region.InstanceID) plan.Instance {
+		return plan.Instance{Service: next.Instances[id].Service, Machine: next.Instances[id].Machine}
+	}
+	removed := map[plan.Instance][]region.InstanceID{}
+	for _, id := range plan.ListAddedInstances(next, active) {
+		if service := next.GetService(id); !isPaired[id] && (service.Replace == manifest.ReplaceAlways || service.Type == manifest.TypeGated) {
+			removed[getLocation(id)] = append(removed[getLocation(id)], id)
+		}
+	}
+	for _, id := range plan.ListAddedInstances(active, next) {
+		if candidates := removed[getLocation(id)]; !isPaired[id] && len(candidates) > 0 {
+			origins[id], removed[getLocation(id)] = candidates[0], candidates[1:]
+		}
+	}
+	return origins
 }
 
 // holdsAllInstances is IsMachineStopped before Version3.

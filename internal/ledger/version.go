@@ -28,9 +28,11 @@ func (s *State) applyVersion(batch *Batch) {
 		return
 	}
 	hadVersion3 := s.HasRules(Version3)
-	if hadVersion3 != (batch.getVersion() >= Version3) { // the version decides which added instances count
+	if hadVersion3 != (batch.getVersion() >= Version3) { // the version decides which added instances count, and the worst cases
 		s.accountReplacements(-1)
+		s.accountWorstCases(-1)
 		s.version = batch.getVersion()
+		s.accountWorstCases(+1)
 		s.accountReplacements(+1)
 	}
 	s.version = batch.getVersion()

@@ -90,8 +90,10 @@ type Registration struct {
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Inventory     *InstanceStates        `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	HasPassedGate bool                   `protobuf:"varint,6,opt,name=has_passed_gate,json=hasPassedGate,proto3" json:"has_passed_gate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An earlier boot kept running for over 15 s after its last contact with the ledger.
+	HasOutlivedContact bool `protobuf:"varint,7,opt,name=has_outlived_contact,json=hasOutlivedContact,proto3" json:"has_outlived_contact,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -162,6 +164,13 @@ func (x *Registration) GetInventory() *InstanceStates {
 func (x *Registration) GetHasPassedGate() bool {
 	if x != nil {
 		return x.HasPassedGate
+	}
+	return false
+}
+
+func (x *Registration) GetHasOutlivedContact() bool {
+	if x != nil {
+		return x.HasOutlivedContact
 	}
 	return false
 }
@@ -732,13 +741,14 @@ func (x *PowerEvidence) GetFeedOutages() []uint32 {
 
 // What the ledger last knew of one boot of a machine.
 type MachineContact struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BootIndex     uint64                 `protobuf:"varint,1,opt,name=boot_index,json=bootIndex,proto3" json:"boot_index,omitempty"`
-	HeardIndex    uint64                 `protobuf:"varint,2,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`
-	EndIndex      uint64                 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	EndTime       int64                  `protobuf:"varint,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	BootIndex          uint64                 `protobuf:"varint,1,opt,name=boot_index,json=bootIndex,proto3" json:"boot_index,omitempty"`
+	HeardIndex         uint64                 `protobuf:"varint,2,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`
+	EndIndex           uint64                 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	EndTime            int64                  `protobuf:"varint,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	HasOutlivedContact bool                   `protobuf:"varint,5,opt,name=has_outlived_contact,json=hasOutlivedContact,proto3" json:"has_outlived_contact,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MachineContact) Reset() {
@@ -797,6 +807,13 @@ func (x *MachineContact) GetEndTime() int64 {
 		return x.EndTime
 	}
 	return 0
+}
+
+func (x *MachineContact) GetHasOutlivedContact() bool {
+	if x != nil {
+		return x.HasOutlivedContact
+	}
+	return false
 }
 
 // Stops blocked starts for one instance. The victims are columns of equal length.
@@ -1997,14 +2014,15 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
-	"\x06phases\x18\x03 \x01(\fR\x06phases\"\xd3\x01\n" +
+	"\x06phases\x18\x03 \x01(\fR\x06phases\"\x85\x02\n" +
 	"\fRegistration\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x126\n" +
 	"\tinventory\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinventory\x12&\n" +
-	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\"\xa4\x02\n" +
+	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\x120\n" +
+	"\x14has_outlived_contact\x18\a \x01(\bR\x12hasOutlivedContact\"\xa4\x02\n" +
 	"\aReports\x12\x1a\n" +
 	"\bmachines\x18\x01 \x03(\rR\bmachines\x12$\n" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
@@ -2068,14 +2086,15 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vtarget_kind\x18\x01 \x01(\rR\n" +
 	"targetKind\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\rR\btargetId\x12%\n" +
-	"\x0eobserved_index\x18\x03 \x01(\x04R\robservedIndex\"\x88\x01\n" +
+	"\x0eobserved_index\x18\x03 \x01(\x04R\robservedIndex\"\xba\x01\n" +
 	"\x0eMachineContact\x12\x1d\n" +
 	"\n" +
 	"boot_index\x18\x01 \x01(\x04R\tbootIndex\x12\x1f\n" +
 	"\vheard_index\x18\x02 \x01(\x04R\n" +
 	"heardIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x19\n" +
-	"\bend_time\x18\x04 \x01(\x03R\aendTime\"\xd5\x01\n" +
+	"\bend_time\x18\x04 \x01(\x03R\aendTime\x120\n" +
+	"\x14has_outlived_contact\x18\x05 \x01(\bR\x12hasOutlivedContact\"\xd5\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +

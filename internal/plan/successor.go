@@ -58,11 +58,14 @@ func (s *Successor) NoteLaunchChange(service region.ServiceID) {
 	s.next.Services[service].LaunchChangeCount++
 }
 
-// RevokeMachines revokes each removed machine for which isIdle is true.
+// RevokeMachines revokes each removed machine for which isIdle is true. The others may be on, and keep their idle_watts (P2).
 func (s *Successor) RevokeMachines(isIdle func(region.MachineID) bool) {
 	for id := range s.next.Machines {
 		machine := &s.next.Machines[id]
 		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(region.MachineID(id)))
+		if machine.IsRevoked {
+			machine.IdleWatts = 0
+		}
 	}
 }
 
@@ -162,7 +165,7 @@ func (p *Plan) removeAllRows() {
 		p.Domains[id].IsRemoved, p.Domains[id].IsQueryable = true, false
 	}
 	for id := range p.Machines {
-		p.Machines[id].IsRemoved, p.Machines[id].IdleWatts, p.Machines[id].IsQueryable = true, 0, false
+		p.Machines[id].IsRemoved, p.Machines[id].IsQueryable = true, false
 	}
 	for id := range p.Services {
 		p.Services[id].Admission, p.Services[id].Instances = Removed, nil

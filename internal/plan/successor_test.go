@@ -130,7 +130,10 @@ func TestSuccessorDeclaresTheManifestUnderStableIDs(t *testing.T) {
 				change = func(successor *plan.Successor) { successor.Restore(expected) }
 			}
 			encodedActive := active.Encode()
-			next := buildSuccessor(t, active, change)
+			next := buildSuccessor(t, active, func(successor *plan.Successor) {
+				change(successor)
+				successor.RevokeMachines(isAnyMachine) // the others keep their idle_watts
+			})
 			if difference := cmp.Diff(describeDeclarations(expected), describeDeclarations(next)); difference != "" {
 				t.Fatalf("declarations (-expected +actual):\n%s", difference)
 			}

@@ -23,11 +23,12 @@ type replacer struct {
 	blockages blockages
 
 	// These are by service.
-	hasLeftHost bitset.BitSet // after tryLeaveHost, its placements first try the hosts whose dependencies are ready
-	outdated    bitset.BitSet // its need must be judged again
-	short       bitset.BitSet // it lacks replacements, and the next round of placement tries it
-	waiting     bitset.BitSet // it has replacements to grant
-	needs       map[region.ServiceID]replacementNeed
+	hasLeftHost  bitset.BitSet // after tryLeaveHost, its placements first try the hosts whose dependencies are ready
+	outdated     bitset.BitSet // its need must be judged again
+	short        bitset.BitSet // it lacks replacements, and the next round of placement tries it
+	waiting      bitset.BitSet // it has replacements to grant
+	needs        map[region.ServiceID]replacementNeed
+	recountTimes map[region.ServiceID]clock.Instant // of countMissingInstances
 
 	nextRoundTime clock.Instant
 	nextDomain    region.DomainID     // where the rotation of placements continues
@@ -44,6 +45,7 @@ type trackedReplacement struct {
 	overdueTime, backoffEnd clock.Instant
 	localWaitEnd            clock.Instant // 0 until only a dependency on its host keeps it from starting
 	evictionTime            clock.Instant // 0 until it conflicts with the plan
+	retirementTime          clock.Instant // 0 unless it has failed attempts and is not needed
 	// mayConflict spares the search of FindConflict, which a large service would repeat for each replacement at each change.
 	mayConflict bool
 	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
@@ -66,7 +68,7 @@ type replacementNeed struct {
 func newReplacer(state *ledger.State) replacer {
 	return replacer{
 		lostCounts: make([]int32, len(state.Plan().Services)), tracked: map[region.InstanceID]trackedReplacement{},
-		needs: map[region.ServiceID]replacementNeed{}, trial: state.NewTrial(),
+		needs: map[region.ServiceID]replacementNeed{}, recountTimes: map[region.ServiceID]clock.Instant{}, trial: state.NewTrial(),
 	}
 }
 
@@ -119,6 +121,8 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	if record.Failures > tracked.record.Failures {
 		tracked.backoffEnd = now.Add(s.speed.ToClock(computeBackoff(record.Failures)))
 		r.timers.Push(tracked.backoffEnd, service)
+	} else if record.Failures == 0 {
+		tracked.backoffEnd = 0
 	}
 	_, hasConflict := s.state.FindConflict(s.plan, id)
 	tracked.record, tracked.mayConflict = record, hasConflict || s.plan.Services[service].Replace == manifest.ReplaceNever
@@ -143,7 +147,7 @@ func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Chang
 	}
 	// A ready sibling permits a replacement, and a ready service retires those that fail.
 	for _, service := range changes.Services {
-		if _, hasNeed := s.replacer.needs[service]; hasNeed {
+		if _, hasNeed := s.replacer.needs[service]; hasNeed || s.replacer.lostCounts[service] > 0 {
 			s.replacer.outdated.Set(uint(service))
 		}
 	}
@@ -207,7 +211,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 		s.judgeCallerNeed(serviceID)
 		return
 	}
-	current := replacementNeed{missingCount: service.MinReady - len(service.Instances) + int(r.lostCounts[serviceID]), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
+	current := replacementNeed{missingCount: s.countMissingInstances(now, serviceID), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
 	isEligible := len(ids) > 0 && s.hasHardDependencies(serviceID)
 	for _, id := range ids {
@@ -241,7 +245,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	} else if s.state.ReadySet().IsServiceReady(serviceID) {
 		unneeded = append(unneeded, failing...)
 	}
-	r.commands.Retirements = append(r.commands.Retirements, unneeded...)
+	r.commands.Retirements = append(r.commands.Retirements, s.listDueRetirements(now, ids, unneeded)...)
 	isShort := current.missingCount > 0 && r.lostCounts[serviceID] > 0 && service.Admission == plan.Admitted && !s.state.IsStandby() && !s.isUntimed
 	r.short.SetTo(uint(serviceID), isShort && now >= current.retryTime)
 	r.waiting.SetTo(uint(serviceID), len(current.pending) > 0)

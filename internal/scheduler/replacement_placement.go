@@ -210,7 +210,7 @@ func (s *trackedState) isTroubled(id region.InstanceID) bool {
 // for a hard dependency there that does not come.
 func (s *Scheduler) isHostBlocked(now clock.Instant, host region.MachineID, service region.ServiceID) bool {
 	isMissing := func(id region.InstanceID) bool {
-		return !s.instances[id].phase.IsReady() && (s.isStuck(id) || s.instances[id].isBlocked || s.IsLeftOut(id) || s.isAbandoned(id) || s.state.GetInstance(id).IsHeld())
+		return !s.instances[id].phase.IsReady() && (s.isStuck(id) || s.instances[id].isBlocked || s.IsLeftOut(id) || s.isAbandoned(id) || s.state.GetInstance(id).HasGrantHold())
 	}
 	if s.hasLocalDependency(host, service, isMissing) {
 		return true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // GetLedgerTime returns the present ledger time: that of the last entry, continued on this node's clock.
@@ -16,5 +17,24 @@ func (r *Replica) GetLedgerTime(now clock.Instant) time.Duration {
 func (r *Replica) followLedgerTime(now clock.Instant, isNewTerm bool) {
 	if origin := now.Add(-r.coordinator.State().Time()); isNewTerm || origin < r.timeOrigin {
 		r.timeOrigin = origin
+	}
+}
+
+// maxBatchInterval bounds the ledger time that a follower lacks after its host has rebooted in an idle region.
+const maxBatchInterval = time.Minute
+
+// scheduleTimeBatch takes each applied entry. Only a batch tells the followers the ledger time. One follows each entry of
+// consensus at once, because that may have given the vote to a node that has only replayed old entries.
+func (r *Replica) scheduleTimeBatch(now clock.Instant, applied *ledger.Batch) {
+	r.nextBatchTime = now.Add(maxBatchInterval)
+	if applied.IsEmpty() {
+		r.nextBatchTime = now
+	}
+}
+
+func (r *Replica) requestTimeBatch(now clock.Instant) {
+	if r.coordinator.IsLeading() && now >= r.nextBatchTime {
+		r.nextBatchTime = clock.Never
+		r.coordinator.RequestBatch()
 	}
 }

@@ -56,6 +56,7 @@ type Replica struct {
 	counts        appliedCounts
 	timeOrigin    clock.Instant // ledger time 0 on this node's clock
 	restoredTime  restoredTime
+	nextBatchTime clock.Instant // see scheduleTimeBatch
 }
 
 // NewReplica returns a follower with an empty ledger.
@@ -123,6 +124,7 @@ func (r *Replica) applyEntry(now clock.Instant, entry consensus.Committed) error
 		},
 		func() { r.source.observe(changes, mayDefer) })
 	r.followLedgerTime(now, changes.TermStarted)
+	r.scheduleTimeBatch(now, batch)
 	if changes.TermStarted {
 		r.source.quorumTime = now
 	}
@@ -211,6 +213,7 @@ func (r *Replica) proposeBatch(now clock.Instant) {
 		return
 	}
 	r.coordinator.SetEntryVersion(version)
+	r.requestTimeBatch(now)
 	if batch := r.coordinator.ProposeBatch(now); batch != nil {
 		batch.Time = r.GetLedgerTime(now)
 		r.config.Log.Propose(r.term, batch.Encode())

@@ -120,3 +120,23 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The repeat of a fence under its request ID was refused](ledger-76-repeated-fence.md)
 - [An edge passed to another namespace's service](connectors-70-edge-to-other-namespace.md)
 - [One reboot during a restart of the ledger ended controls](ledger-72-reboot-before-survivors.md)
+- [An emulated agent adopted the instance of another machine](drill-agent-adopts-reused-row.md)
+- [A move started a second process beside that of a former port](repair-50-move-beside-predecessor.md)
+- [`--stop-removed` missed a machine that registered after `lumen recover`](repair-51-stop-removed-after-recover.md)
+- [A plan change ignored what unregistered machines may run](repair-52-apply-ignores-unaccounted.md)
+- [A plan change started a stopped instance](plans-04-stop-at-plan-change.md)
+- [A kept move was not checked against a later manifest](plans-01-kept-move-unchecked.md)
+- [A grant during the staging left a new placement waiting](plans-08-grant-during-staging.md)
+- [`--stop-removed` ignored the replacement of a removed service](plans-10-stop-removed-replacement.md)
+- [`lumen move` chose a machine on which Lumen starts nothing](plans-13-move-to-handed-over-machine.md)
+- [An agent waited for a plan that did not exist](plans-17-agent-waits-for-later-plan.md)
+- [A removed machine's `idle_watts` were freed while it ran](plans-18-idle-watts-of-removed-machine.md)
+- [A completed `oneshot` ran again after a port change, and barred a change of type](plans-11-completed-oneshot-in-a-change.md)
+- [A service that was broken everywhere was replaced without end](scheduler-02-unbounded-replacements.md)
+- [A replacement waited behind a removed instance on its port](scheduler-03-replacement-behind-removed-instance.md)
+- [A lost instance was not replaced beside a sibling that could not start](scheduler-09-lost-instance-not-replaced.md)
+- [`lumen retry` kept the backoff of a replacement](scheduler-11-retry-keeps-backoff.md)
+- [A machine that died during a restart disabled `unready_timeout`](scheduler-13-dead-machine-blocks-restarts.md)
+- [Reboots during a loss of the quorum counted as a power cut](scheduler-17-shared-feed-after-quorum-loss.md)
+- [An instance that was ready and then unready stayed starting](record-40-ready-then-unready.md)
+- [Ledger time went back when an added node took office](ledger-14-ledger-time-goes-back.md)

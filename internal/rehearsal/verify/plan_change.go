@@ -54,6 +54,7 @@ func (c *Checker) activatePlan(event *history.Event) error {
 		}
 	}
 	c.recountInstances()
+	c.pairOneshots(next.Versions[len(next.Versions)-2])
 	c.noteReplacementHost()
 	c.checkMatching(next.Versions[len(next.Versions)-2])
 	return nil

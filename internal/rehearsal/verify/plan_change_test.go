@@ -1,10 +1,14 @@
 package verify
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
@@ -46,6 +50,38 @@ func TestOnlyAnEarlierSetOfDirectoriesIsRestored(t *testing.T) {
 		}
 		if actual := restoresDirectories(version, 0, kept); actual != step.expected {
 			t.Errorf("step %d: restoresDirectories = %t, expected %t", index, actual, step.expected)
+		}
+	}
+}
+
+// P1
+func TestCompletionOutlastsAPortChange(t *testing.T) {
+	declared, _ := historytest.LoadRegion(t, `{name: tune, type: oneshot, port: 1, machines: [m1]}, {name: app, machines: [m1], depends_on: [tune]}`, "")
+	services := slices.Clone(declared.Services)
+	services[0].Instances = append(slices.Clone(services[0].Instances), manifest.Instance{Port: 2})
+	declaration := history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Services: services, Ordinals: [][]region.InstanceIndex{{1}, {0}}}
+	detail, err := declaration.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for events, isValid := range map[string]bool{
+		"1 start+ready+exit tune/0; 900 start app/0":                      true,
+		"1 start tune/0; 3 ready+exit tune/0; 900 start app/0":            true,
+		"1 start tune/0; 3 exit tune/0; 900 start app/0":                  false,
+		"1 start+ready+exit tune/0; 3 power_off+boot m1; 900 start app/0": false,
+	} {
+		observed := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2;"+events)
+		activation := history.Event{Kind: history.PlanActivated, Time: clock.Instant(2 * time.Second), LedgerIndex: 1, Generation: 2, Detail: detail}
+		observed[len(observed)-1].Generation = activation.Generation
+		observed = slices.Insert(observed, slices.IndexFunc(observed, func(event history.Event) bool { return event.Time > activation.Time }), activation)
+		checker := NewChecker(topology.New(declared), protocolHeader)
+		for _, event := range observed {
+			if err := checker.Observe(&event); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if report := checker.Finish(); (report.ViolationsByRule["hard_dependency"] == 0) != isValid {
+			t.Errorf("%s: valid = %t, expected %t\n%s", events, !isValid, isValid, report.FormatViolations())
 		}
 	}
 }

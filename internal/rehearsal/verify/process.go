@@ -22,7 +22,9 @@ type instanceState struct {
 	planGeneration                 region.Generation // selects the plan version of its latest process
 	vacatedGeneration              region.Generation // no lower one may start, because it has been moved
 	live, starting, surging, ready bool
-	needsProbes                    bool // only probes can detect its latest loss of readiness
+	needsProbes                    bool                 // only probes can detect its latest loss of readiness
+	hasHeir                        bool                 // it is a oneshot whose port has changed
+	heirOrdinal                    region.InstanceIndex // of the instance at the new port
 	failureCount                   uint8
 	preparation                    preparationState
 	readyEnd                       clock.Instant // when its agent could first know that it is no longer ready
@@ -67,6 +69,7 @@ func (c *Checker) observeProcess(event *history.Event) {
 		}
 		c.setStarting(id, false)
 		c.addReadiness(id)
+		c.passCompletion(id)
 		if service.Warmup == 0 {
 			c.endSurge(id)
 		}

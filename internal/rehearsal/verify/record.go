@@ -43,6 +43,7 @@ func (c *Checker) sendReport(event *history.Event) {
 				c.layout.FormatInstance(id), event.Phase, event.Generation)
 		}
 		c.addRecord(id, event)
+		c.passCompletion(id)
 	case event.Phase == region.PhaseAdopted:
 		if slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.isOpen(event.Generation) }) {
 			c.addRecord(id, event)

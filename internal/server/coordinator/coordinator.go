@@ -52,13 +52,14 @@ type Coordinator struct {
 	config      Config
 	entryTime   clock.Instant // when the last entry was applied
 
-	isLeader     bool
-	entryVersion ledger.Version   // as in ledger.Batch
-	termStart    ledger.TermStart // the first batch, until it is applied
-	isInFlight   bool
-	controls     []ledger.Control
-	trustChanges []ledger.TrustChange
-	syncUpdates  []ledger.SyncUpdate
+	isLeader         bool
+	entryVersion     ledger.Version   // as in ledger.Batch
+	termStart        ledger.TermStart // the first batch, until it is applied
+	isInFlight       bool
+	isBatchRequested bool
+	controls         []ledger.Control
+	trustChanges     []ledger.TrustChange
+	syncUpdates      []ledger.SyncUpdate
 	// The callbacks of AfterNextBatch: for the batch in flight, and for the one after it.
 	inFlightCallbacks, queuedCallbacks []func(region.LedgerIndex)
 }
@@ -209,6 +210,9 @@ func (c *Coordinator) QueueSyncUpdate(update ledger.SyncUpdate) {
 	}
 }
 
+// RequestBatch makes the next call of ProposeBatch that may propose return a batch, even one without an effect.
+func (c *Coordinator) RequestBatch() { c.isBatchRequested = true }
+
 // getArmTime returns when a suspected outage ends standby. Until a term is one timeout old, machines
 // may be suspended only because the ledger itself was down. A reboot has no such explanation.
 func (c *Coordinator) getArmTime() clock.Instant {
@@ -272,9 +276,13 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		}
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}
+	if batch.IsEmpty() && c.isBatchRequested {
+		batch.Generation = c.state.Generation() // it has no effect
+	}
 	if batch.IsEmpty() {
 		return nil
 	}
+	c.isBatchRequested = false
 	c.isInFlight = true
 	return new(batch)
 }

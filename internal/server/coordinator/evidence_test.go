@@ -40,7 +40,7 @@ func (l *testLeader) expectQueries(delay time.Duration, expected ...string) []Fe
 }
 
 func TestFenceAgentIsAskedOnlyAboutWhatHoldsSomethingUp(t *testing.T) {
-	l := newFencingLeader(t, "[{name: lock, replace: after_fence, machines: [m4]}, {name: pair, replace: after_fence, machines: [m1, m5]}]")
+	l := newFencingLeader(t, "[{name: lock, replace: after_fence, machines: [m4]}, {name: pair, replace: after_fence, start_estimate: 1h, machines: [m1, m5]}]")
 	l.expectQueries(19 * time.Second)
 	queries := l.expectQueries(3*time.Second, "domain/dark", "machine/m4")
 

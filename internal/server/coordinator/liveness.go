@@ -300,7 +300,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
 			}
-		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0 && l.state.CountPendingStops() == 0:
+		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0 && l.state.CountStopping(id) == 0 && l.state.CountPendingStops() == 0:
 		case now.Sub(seen.since) >= absenceTimeout:
 			batch.Absences = append(batch.Absences, id)
 		default:

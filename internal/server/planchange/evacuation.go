@@ -22,7 +22,7 @@ const (
 	staysHeld     = "they went down in standby and may have been retired, so only a move or a start that names them ends their hold"
 	staysLocal    = "other services need them on their own machine"
 	staysReplaced = "their replacements serve, and a move would take those out of discovery"
-	staysUnplaced = "no machine of their pool has their port free and their local dependencies, or each has an instance of the service already"
+	staysUnplaced = "no machine of their pool that Lumen owns has their port free and their local dependencies, or each has an instance of the service already"
 )
 
 // evacuation chooses a machine for each instance of a target.
@@ -199,7 +199,7 @@ func (e *evacuation) canHost(machine region.MachineID, id region.InstanceID, all
 		placement := &e.plan.Instances[other]
 		return !allowsSibling && placement.Service == moved.Service || e.plan.GetPorts(moved).Overlaps(e.plan.GetPorts(*placement))
 	}
-	if machine == moved.Machine || !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
+	if machine == moved.Machine || e.state.IsLeftToOtherScheduler(machine, id) || !allowsSibling && len(e.plan.ListLocalInstances(machine, moved.Service)) > 0 || slices.ContainsFunc(e.added[machine], conflicts) {
 		return false
 	}
 	_, lacksDependency := e.plan.FindMissingLocalDependency(moved, machine)

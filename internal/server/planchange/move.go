@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -47,6 +48,8 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineI
 		return fmt.Errorf("machine %s has been removed", machine.Name)
 	case placement.Machine == machineID && placement.Port == port:
 		return fmt.Errorf("%s is already on %s", name, machine.Name)
+	case b.State.IsLeftToOtherScheduler(machineID, id):
+		return Refuse("Lumen starts nothing on %s, which the region's normal scheduler has until its next boot at lumen gate; choose another machine", machine.Name)
 	}
 	for _, other := range machine.Instances {
 		switch shared := active.GetPorts(plan.Instance{Service: placement.Service, Port: port}).FindShared(active.GetPorts(active.Instances[other])); {
@@ -63,6 +66,30 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineI
 	b.event.Action, b.event.Target, b.launches = ActionMove, name, b.Active.Launches
 	b.event.Detail = fmt.Sprintf("from %s to %s", active.Machines[placement.Machine].Name, machine.Name)
 	b.successor.Move(id, machineID, port)
+	return nil
+}
+
+// checkKeptMoves repeats the checks of moveInstance for the moves that override a manifest, which was validated without them.
+func checkKeptMoves(next *plan.Plan, request *client.PlanChange) error {
+	if request.Manifest == nil {
+		return nil
+	}
+	const advice = "declare its present placement, move it again, or pass --revert-moves"
+	usesHostPort := func(id region.InstanceID) bool { // as in analysis.FindPortConflicts
+		serviceType := next.GetService(id).Type
+		return serviceType != manifest.TypeOneshot && serviceType != manifest.TypeGated
+	}
+	for _, move := range next.Moves {
+		moved := next.Instances[move.Destination]
+		for _, other := range next.Machines[moved.Machine].Instances {
+			if other != move.Destination && next.GetPorts(next.Instances[other]).Overlaps(next.GetPorts(moved)) && usesHostPort(other) && usesHostPort(move.Destination) {
+				return fmt.Errorf("lumen move has put %s, and %s needs that port; %s", formatMove(next, move), next.FormatInstance(other), advice)
+			}
+		}
+		if dependency, isMissing := next.FindMissingLocalDependency(next.Instances[move.Origin], moved.Machine); isMissing {
+			return fmt.Errorf("lumen move has put %s, and it needs an instance of %s on that machine; %s", formatMove(next, move), next.Services[dependency].Name, advice)
+		}
+	}
 	return nil
 }
 

@@ -88,7 +88,7 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 	}
 	stoppedCount := 0
 	if request.StopRemoved {
-		stoppedCount = len(listRunningRemoved(base.State, next))
+		stoppedCount = len(base.State.ListRemovedToStop(next))
 	}
 	summary, hasEffect := summarizeDiff(diff, stoppedCount)
 	change := &Change{Result: client.PlanChangeResult{
@@ -171,7 +171,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
 	schedulerStopsGated := request.Sync != nil && b.State.IsStandby()
-	if err := cmp.Or(b.State.CheckSuccessor(next), b.checkDirectories(next, request), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
+	if err := cmp.Or(checkKeptMoves(next, request), b.State.CheckSuccessor(next), b.checkDirectories(next, request), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
 		return nil, Refusal{err}
 	}
 	if request.Sync != nil { // JudgeSyncChange checks its removals

@@ -63,9 +63,15 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		running := column.Map(listRunningRemoved(b.State, next), func(id region.InstanceID) string {
 			return next.GetService(id).Name + " on " + formatLocation(next, id)
 		})
+		for _, id := range b.State.ListRemovedToStop(next) {
+			if id.IsReplacement() {
+				running = append(running, next.FormatReplacement(plan.Replacement{ID: id, Machine: b.State.GetPlacement(id).Machine}))
+			}
+		}
 		warn("removed instances keep running, with their power and ports, unless you pass --stop-removed", running)
 	}
 	warn("removed instances on silent machines keep their power until lumen fence names", b.listSilentOrigins(next))
+	warn("the idle_watts of revoked machines are no longer charged; power off", b.listFreedMachines(next))
 	if request.Manifest != nil {
 		moves := column.Map(next.Moves, func(move plan.Move) string { return formatMove(next, move) })
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
@@ -107,6 +113,16 @@ func (b *builder) listConflictingReplacements(next *plan.Plan) (names []string) 
 func (b *builder) listReaddressedMachines(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
 		if machine := &next.Machines[id]; machine.Address != b.Active.Plan.Machines[id].Address && b.State.GetMachine(id).Status.IsConfirmed() && !b.State.IsMachineIdle(id) {
+			names = append(names, machine.Name)
+		}
+	}
+	return names
+}
+
+// listFreedMachines returns the live machines whose idle_watts end with their revocation.
+func (b *builder) listFreedMachines(next *plan.Plan) (names []string) {
+	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
+		if machine := &b.Active.Plan.Machines[id]; machine.IdleWatts > 0 && next.IsRevoked(id) && b.State.GetMachine(id).Status.IsConfirmed() {
 			names = append(names, machine.Name)
 		}
 	}

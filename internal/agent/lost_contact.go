@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// lostContactMarker is a symbolic link to the ID of a boot that has outlived its contact with the ledger. The ledger dates the
+// end of a boot by its silence, which shows no loss of power if the ledger was the first to go (P2).
+const lostContactMarker = "lost-contact"
+
+// contactWatch decides when lostContactMarker exists.
+type contactWatch struct {
+	proofTime clock.Instant // of the last fresh view of a registered core, or 0
+	isMarked  bool
+}
+
+// update reports whether isMarked has changed.
+func (w *contactWatch) update(now clock.Instant, core *Core) (hasChanged bool) {
+	wasMarked := w.isMarked
+	if age, isFresh := core.view.GetAge(now); isFresh && core.registration != 0 {
+		w.proofTime, w.isMarked = now.Add(-age), false
+	} else if w.proofTime != 0 && now.Sub(w.proofTime) > ledger.FeedOutageWindow {
+		w.isMarked = true
+	}
+	return w.isMarked != wasMarked
+}
+
+// loadLostContact returns CoreConfig.HasOutlivedContact.
+func (p *process) loadLostContact() bool {
+	_, err := os.Readlink(filepath.Join(p.Directory, lostContactMarker))
+	p.contact.isMarked = err == nil
+	return p.contact.isMarked
+}
+
+// followContact writes in the background.
+func (p *process) followContact(now clock.Instant, core *Core) {
+	if !p.contact.update(now, core) {
+		return
+	}
+	isMarked := p.contact.isMarked
+	p.plans.disk.add(func() {
+		if err := p.storeLostContact(isMarked); err != nil {
+			p.Logger.Warn("loss of contact not stored", "error", err)
+		}
+	})
+}
+
+func (p *process) storeLostContact(isMarked bool) error {
+	path := filepath.Join(p.Directory, lostContactMarker)
+	if !isMarked {
+		return os.RemoveAll(path)
+	}
+	if err := renameio.Symlink(string(p.BootID), path); err != nil || p.plans.store.SkipsSync {
+		return err
+	}
+	directory, err := os.Open(p.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,65 @@
+package verify
+
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+)
+
+// pairOneshots finds the port changes of oneshots: in the order of their indexes, the instances of one service and machine
+// that the latest version removes and adds. A completion lasts for the boot, also at the new port.
+func (c *Checker) pairOneshots(previous *topology.Topology) {
+	next := c.layout
+	for service := range region.ServiceID(len(previous.Services)) {
+		if next.Services[service].Type != manifest.TypeOneshot || previous.Services[service].Type != manifest.TypeOneshot {
+			continue
+		}
+		removed := map[region.MachineID][]region.InstanceID{}
+		for _, id := range listDeclared(previous, service) {
+			if !next.IsDeclared(id) {
+				removed[next.MachineOf[id]] = append(removed[next.MachineOf[id]], id)
+			}
+		}
+		for _, id := range listDeclared(next, service) {
+			c.instances[id].hasHeir = false
+			if machine := next.MachineOf[id]; !previous.IsDeclared(id) && len(removed[machine]) > 0 {
+				former := removed[machine][0]
+				removed[machine] = removed[machine][1:]
+				c.instances[former].hasHeir, c.instances[former].heirOrdinal = true, next.GetOrdinal(id)
+				c.passCompletion(former)
+			}
+		}
+	}
+}
+
+// listDeclared returns the declared instances of a service by index.
+func listDeclared(version *topology.Topology, service region.ServiceID) (ids []region.InstanceID) {
+	for index := range region.InstanceIndex(version.CountDeclared(service)) {
+		ordinal := index
+		if version.Ordinals != nil {
+			ordinal = version.Ordinals[service][index]
+		}
+		ids = append(ids, version.GetInstanceID(service, ordinal))
+	}
+	return ids
+}
+
+// passCompletion gives the heirs of a completed oneshot its readiness, and records that the ledger may have.
+func (c *Checker) passCompletion(id region.InstanceID) {
+	for former := &c.instances[id]; former.hasHeir && former.ready; former = &c.instances[id] {
+		formerID := id
+		id = c.layout.GetInstanceID(c.layout.ServiceOf[id], former.heirOrdinal)
+		// A reused row has a generation of its own, below those of the version.
+		c.instances[id].readyGeneration = max(c.instances[id].readyGeneration, former.readyGeneration, c.layout.FirstGeneration-1)
+		c.addReadiness(id)
+		if c.protocol == nil {
+			continue
+		}
+		for _, record := range c.protocol.records[formerID] {
+			if record.isOpen(former.readyGeneration) {
+				record.certain, record.readySequence = indexRange{endOfLog, endOfLog}, 0
+				c.protocol.records[id] = append(c.protocol.records[id], record)
+			}
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package planchange
+
+import (
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+func TestKeptMoveIsCheckedAgainstALaterManifest(t *testing.T) {
+	const job = ", {name: job, port: 90, machines: [m1]"
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: compileManifest(t, firstServices+job+"}", "first")})
+	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2"}})
+	for added, expected := range map[string]string{
+		"}, {name: cache, port: 90, machines: [m2]}":     "cache/0 needs that port",
+		", depends_on: [{service: db, scope: machine}]}": "needs an instance of db",
+	} {
+		request := client.PlanChange{Manifest: compileManifest(t, firstServices+job+added, "first")}
+		l.expectRefusal(request, expected)
+		request.RevertMoves = true
+		if _, err := Prepare(l.Base, &request, 1); err != nil {
+			t.Errorf("with RevertMoves: %v", err)
+		}
+	}
+}
+
+func TestMoveAvoidsAMachineOfTheNormalScheduler(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: compileManifest(t, firstServices+", {name: job, machines: [m1]}", "first")})
+	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 1, Previous: 1, BootID: "boot", Nonce: 2, HasPassedGate: true}}})
+	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2"}}, "normal scheduler")
+	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "job/0"}}, "that Lumen owns")
+}
+
+func TestStopRemovedStopsTheReplacementOfAnEarlierRemoval(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: compileManifest(t, firstServices+", {name: job, replace: always, machines: [m1]}", "first")})
+	id := region.NewReplacementID(regiontest.FindInstance(l.State.Plan(), "job/0"), 1)
+	inventory := []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: 2}, Phase: region.PhaseRunning}}
+	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 1, Previous: 1, BootID: "boot", Nonce: 2, Inventory: inventory}}})
+	request := client.PlanChange{Manifest: editManifest(t)}
+	if warnings := l.changePlan(request).Result.Warnings; !strings.Contains(strings.Join(warnings, ""), "keep running") {
+		t.Errorf("warnings = %q, expected one about the replacement", warnings)
+	}
+	request.StopRemoved = true
+	if change, err := Prepare(l.Base, &request, 1); err != nil || change.Next == nil {
+		t.Fatalf("Prepare found nothing to stop; error: %v", err)
+	}
+	if l.changePlan(request); !l.State.GetInstance(id).IsStopping() {
+		t.Errorf("the replacement is %+v, expected a stop order", l.State.GetInstance(id))
+	}
+}
