@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // FirstAutomaticHandoverSeed is the lowest seed with handover_after. Its seeds have an operator and replacements, and most have gated services.
@@ -77,7 +78,7 @@ func (s *simulation) awaitCondition(findDifference func() string) {
 	}
 }
 
-// findDueHandover returns "" once each closed gate is explained by a budget or by a region that does not serve.
+// findDueHandover returns "" once each closed gate is explained by a budget, a replacement or a region that does not serve.
 func (s *simulation) findDueHandover() string {
 	state := s.invariants.getLatestEntry().state
 	var closed, fitting []*machine
@@ -92,7 +93,7 @@ func (s *simulation) findDueHandover() string {
 			continue
 		}
 		closed = append(closed, m)
-		if state.GetMachine(m.id).Owner == ledger.OwnerScheduler || s.canStartAtOnce(state, m) {
+		if state.GetMachine(m.id).Owner == ledger.OwnerScheduler || s.canStartAtOnce(state, m) && !hasReplacedInstance(state, m) {
 			fitting = append(fitting, m)
 		}
 	}
@@ -142,6 +143,15 @@ func (s *simulation) fitsBudgets(state *ledger.State, machines []*machine, getAd
 		}
 	}
 	return true
+}
+
+// hasReplacedInstance reports whether an open gate would start an after_fence instance beside its replacement (P3).
+func hasReplacedInstance(state *ledger.State, m *machine) bool {
+	isOpen := func(id region.InstanceID) bool { return state.GetInstance(id).Phase.IsOpen() }
+	return slices.ContainsFunc(state.Plan().Machines[m.id].Instances, func(id region.InstanceID) bool {
+		return state.Plan().GetService(id).Replace == manifest.ReplaceAfterFence && !state.GetInstance(id).Phase.IsReady() &&
+			slices.ContainsFunc(state.ListReplacementsOf(id), isOpen)
+	})
 }
 
 func isServing(state *ledger.State) bool {
