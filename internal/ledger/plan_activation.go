@@ -112,6 +112,7 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	}
 
 	s.dropCompletionsOfFormerTypes(next)
+	s.suspendReaddressedMachines(next)
 	s.generation++
 	event := s.stampEvent(activation.Event)
 	if event.Action != SyncAction {
@@ -137,6 +138,15 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	}
 	s.stops.isOutdated = true // the edges may have changed
 	s.advanceStops()
+}
+
+// suspendReaddressedMachines keeps discovery from listing an instance at a new address before its agent has checked it there (P5).
+func (s *State) suspendReaddressedMachines(next *plan.Plan) {
+	for id := range region.MachineID(len(s.machines)) {
+		if s.HasRules(Version3) && s.machines[id].Status.IsConfirmed() && next.Machines[id].Address != s.plan.Machines[id].Address {
+			s.suspendMachine(id)
+		}
+	}
 }
 
 // findPortHolder returns the service of a removed instance or a replacement that still runs on the port of placement. A new instance

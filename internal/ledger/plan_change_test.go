@@ -185,3 +185,19 @@ func TestDifferenceFromAnotherPlanIsRefused(t *testing.T) {
 	l.applyBatch(Batch{PlanChunk: &PlanChunk{revision, len(bundle), 0, bundle}})
 	l.expectActivation(PlanActivation{Revision: revision}, bytediff.ErrMismatch.Error())
 }
+
+// P5
+func TestMachineWithANewAddressIsSuspendedUntilItIsHeardUnderThatPlan(t *testing.T) {
+	const body = regiontest.TwoMachines + "services: [{name: a, machines: [m1, m2]}]"
+	l := newRunningLedger(t, body)
+	l.startInstance("a/0")
+	l.startInstance("a/1")
+	l.expectActivation(l.stageManifest(strings.Replace(body, "127.1.0.1", "127.1.0.9", 1)), "")
+	activationIndex := l.index
+	for offset, expected := range []int{1, 2} {
+		l.confirmMachine(0, activationIndex-1+region.LedgerIndex(offset))
+		if actual := l.ReadySet().CountReady(0); actual != expected {
+			t.Errorf("%d instances are listed, expected %d", actual, expected)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
 	}
 	warn("new launch settings apply from the next start; nothing is restarted", b.listOutdatedServices(next))
-	warn("instances that run keep the old address until their next start, while discovery gives the new one, on", b.listReaddressedMachines(next))
+	warn("instances that run are unready until they accept connections at the new address or are restarted, on", b.listReaddressedMachines(next))
 	warn("Lumen will stop these replacements, because declared instances cannot start beside them", b.listConflictingReplacements(next))
 	warn("added instances wait for machines that are silent", b.listSilentDestinations(next))
 	warn("Lumen itself listens on the port of", b.listPortCollisions(next))
