@@ -33,6 +33,8 @@ type Source interface {
 	GetPollIndex(now clock.Instant) region.LedgerIndex
 	// GetLeaderSilence returns the time since the last word from a leader, if there was one.
 	GetLeaderSilence(now clock.Instant) (silence time.Duration, hasLeader bool)
+	// GetNodeSilence returns the value of Update.NodeSilence.
+	GetNodeSilence(now clock.Instant) time.Duration
 	// GetAssignment returns false if the assignment has not changed after fromIndex.
 	GetAssignment(machine region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool)
 	// CommitIndex returns the index that covers all acknowledgements. The view may be behind it.
@@ -322,6 +324,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	if !p.isFollower {
 		update.ProofAge, update.HasProof = p.source.View().GetAge(now)
 		update.LeaderSilence, update.HasLeader = p.source.GetLeaderSilence(now)
+		update.NodeSilence = p.source.GetNodeSilence(now)
 	}
 	if !p.servesView(subscriber) {
 		update.OmitsView, update.Delta.Index, update.Acknowledgements = true, p.source.View().Index(), subscriber.unsentAcknowledgements

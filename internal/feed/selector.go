@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/feed/protocol"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	bootProbeCount = int(MaxDelay / HeartbeatInterval)
 	// maxRelaySilence bounds an agent's slack. The rest of MachineTimeout suffices to try the other candidates and then the nodes.
 	maxRelaySilence = silenceTimeout + BurstInterval
+	// A relay that no ledger node answers counts as silent until its agent has heard no leader for cutOffTimeout.
+	// Unless the nodes have answered the agent by then, they are probably down.
+	cutOffTimeout = MachineTimeout
 )
 
 // UpstreamIndex counts the relay candidates, best first, and then the ledger nodes.
@@ -99,10 +103,15 @@ func (s *selector) drawRecheckTime(now clock.Instant) clock.Instant {
 	return now.Add(MachineTimeout + s.drawDelay(recheckDelayPerMachine*time.Duration(s.machineCount)))
 }
 
-// noteReply takes the reply to a request of sendTime. If hasLeader is set, its sender had heard no leader for leaderSilence.
-func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, sendTime clock.Instant, leaderSilence time.Duration, hasLeader bool) {
-	isRelay, leaderTime := int(from) < s.RelayCount, sendTime.Add(-leaderSilence)
-	if isRelay {
+// noteReply takes a reply, whose LeaderSilence counts only if hasLeader is set.
+func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, update *protocol.Update, hasLeader bool) {
+	isRelay, leaderSilence := int(from) < s.RelayCount, update.LeaderSilence
+	leaderTime := update.Probe.SendTime.Add(-leaderSilence)
+	switch {
+	case !isRelay:
+	case s.hasHeardLeader && now.Sub(s.leaderTime) < cutOffTimeout:
+		s.relayReplyTime = max(s.relayReplyTime, now.Add(-update.NodeSilence))
+	default:
 		s.relayReplyTime = now
 	}
 	isUsable := hasLeader && now.Sub(leaderTime) < silenceTimeout+s.getSlack() && (leaderSilence < maxRelaySilence || !s.isAgentInService())

@@ -44,6 +44,7 @@ type Subscription struct {
 	isDirty, hasReport bool
 	lastProbeTime      clock.Instant
 	deliveredTime      clock.Instant // when the latest request that a partial update echoes was sent
+	replyTime          clock.Instant // of any upstream
 	burstPhase         time.Duration // of the current upstream
 	// termIndex is that of the latest update that advanced the view, at advanceTime, or 0.
 	advanceTime    clock.Instant
@@ -61,6 +62,7 @@ func NewSubscription(now clock.Instant, config SubscriptionConfig) *Subscription
 		selector:      newSelector(now, config.Topology, len(config.View.Plan().Machines), random),
 		knownCounts:   make([]int, config.RelayCount+config.NodeCount),
 		lastProbeTime: now.Add(-config.HeartbeatInterval),
+		replyTime:     now.Add(-silenceTimeout),
 	}
 	s.selector.surveysNodes = !config.IsAgent && config.RelayCount == 0
 	if s.selector.surveysNodes && config.NodeCount > 1 {
@@ -152,6 +154,7 @@ func (s *Subscription) applyDelta(now clock.Instant, from UpstreamIndex, update 
 
 // noteReply takes what an update says about its sender.
 func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *protocol.Update) {
+	s.replyTime = now
 	if s.views != nil {
 		s.views.notePosition(from, update)
 		s.views.recordProofs(s.config.View, s.termIndex)
@@ -169,7 +172,7 @@ func (s *Subscription) noteReply(now clock.Instant, from UpstreamIndex, update *
 	}
 	s.noteEcho(now, update, &s.backoff, &s.selector.roundTrip)
 	// An update that the view could not use shows no working upstream.
-	s.selector.noteReply(now, from, update.Probe.SendTime, update.LeaderSilence, update.HasLeader && (update.OmitsView || !s.isViewStuck))
+	s.selector.noteReply(now, from, update, update.HasLeader && (update.OmitsView || !s.isViewStuck))
 	if from == s.selector.current {
 		s.burstPhase = update.BurstPhase
 	}
@@ -217,6 +220,9 @@ func (s *Subscription) GetLeaderSilence(now clock.Instant) (silence time.Duratio
 	}
 	return max(silence, viewSilence), hasLeader && s.views.hasBeenCurrent
 }
+
+// GetNodeSilence returns the time since any ledger node has replied to a relay.
+func (s *Subscription) GetNodeSilence(now clock.Instant) time.Duration { return now.Sub(s.replyTime) }
 
 // UsesRelay is false while the subscriber has a stream of its own to a ledger node.
 func (s *Subscription) UsesRelay() bool { return !s.selector.wasDirect }

@@ -19,9 +19,9 @@ const (
 // testNetwork plays three relays and a leader.
 type testNetwork struct {
 	*Subscription
-	t                       *testing.T
-	now                     clock.Instant
-	refusing, silent, stale UpstreamSet
+	t                               *testing.T
+	now                             clock.Instant
+	refusing, silent, stale, cutOff UpstreamSet
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
@@ -44,8 +44,11 @@ func (n *testNetwork) expectUpstream(duration time.Duration, expected UpstreamIn
 		contacts |= route.Send
 		for index := range leaderIndex + 1 {
 			update := &protocol.Update{Probe: request.Probe, HasLeader: true, IsUnavailable: n.refusing.Contains(index)}
-			if n.stale.Contains(index) {
+			if (n.stale | n.cutOff).Contains(index) {
 				update.LeaderSilence = n.now.Sub(start)
+			}
+			if n.cutOff.Contains(index) {
+				update.NodeSilence = update.LeaderSilence
 			}
 			if (route.Send &^ n.silent).Contains(index) {
 				if _, err := n.Receive(n.now, index, update); err != nil {
@@ -94,6 +97,22 @@ func TestAgentWithoutAUsableRelayDialsTheLedger(t *testing.T) {
 	n.expectUpstream(5*time.Second, 2, 0b1111)
 	n.stale = allRelays
 	n.expectUpstream(8*time.Second, leaderIndex, 0b1111)
+}
+
+// P5
+func TestAgentWhoseRelaysAreCutOffDialsTheLedgerBeforeItIsSuspended(t *testing.T) {
+	n := newTestNetwork(t)
+	n.cutOff = allRelays
+	n.expectUpstream(3*time.Second, leaderIndex, 0b1111)
+}
+
+func TestAgentStopsDialingALedgerThatIsDown(t *testing.T) {
+	n := newTestNetwork(t)
+	n.cutOff, n.silent, n.selector.machineCount = allRelays, 1<<leaderIndex, 1e9 // the regular recheck is far off
+	n.expectUpstream(cutOffTimeout+2*HeartbeatInterval, 0, 0b1111)
+	if _, route := n.BuildRequest(n.GetDeadline()); route.Send != allRelays {
+		t.Errorf("recipients = %04b, expected %04b", route.Send, allRelays)
+	}
 }
 
 // A relay that claimed a leader here would keep its agents on a view that never advances.

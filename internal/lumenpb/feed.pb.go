@@ -558,6 +558,7 @@ type FeedUpdate struct {
 	OmitsView      bool   `protobuf:"varint,161,opt,name=omits_view,json=omitsView,proto3" json:"omits_view,omitempty"`
 	IsFromFollower bool   `protobuf:"varint,162,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
 	LossTime       int64  `protobuf:"varint,163,opt,name=loss_time,json=lossTime,proto3" json:"loss_time,omitempty"`
+	NodeSilenceNs  int64  `protobuf:"varint,164,opt,name=node_silence_ns,json=nodeSilenceNs,proto3" json:"node_silence_ns,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -735,6 +736,13 @@ func (x *FeedUpdate) GetIsFromFollower() bool {
 func (x *FeedUpdate) GetLossTime() int64 {
 	if x != nil {
 		return x.LossTime
+	}
+	return 0
+}
+
+func (x *FeedUpdate) GetNodeSilenceNs() int64 {
+	if x != nil {
+		return x.NodeSilenceNs
 	}
 	return 0
 }
@@ -1069,7 +1077,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
 	"minReadies\x12 \n" +
 	"\vchange_gaps\x18\xa2\x02 \x01(\fR\n" +
-	"changeGaps\"\x92\v\n" +
+	"changeGaps\"\xbb\v\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -1100,7 +1108,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"omits_view\x18\xa1\x01 \x01(\bR\tomitsView\x12)\n" +
 	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x12\x1c\n" +
-	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x1a\xe8\x04\n" +
+	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x12'\n" +
+	"\x0fnode_silence_ns\x18\xa4\x01 \x01(\x03R\rnodeSilenceNs\x1a\xe8\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +

@@ -99,6 +99,8 @@ func (s *ledgerSource) GetLeaderSilence(now clock.Instant) (time.Duration, bool)
 	return max(0, now.Sub(s.quorumTime)-usualReadAge), true
 }
 
+func (s *ledgerSource) GetNodeSilence(clock.Instant) time.Duration { return 0 }
+
 func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.LedgerIndex) (protocol.Assignment, bool) {
 	if fromIndex >= max(s.baseIndex, s.assignmentIndexes[id]) {
 		return protocol.Assignment{}, false

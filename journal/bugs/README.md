@@ -82,6 +82,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [In standby an exec probe never got a new `env`](plans-14-observed-probe-keeps-env.md)
 - [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
 - [A passing loss of the address blocked a replacement](record-41-address-loss-blocks-replacement.md)
+- [Relay candidates without a path to the ledger suspended their group](record-43-cut-off-candidates.md)
 - [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
 - [A replacement became ready through another service's listener](scheduler-04-replacement-shares-probe-port.md)
 - [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)

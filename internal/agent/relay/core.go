@@ -173,6 +173,8 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	if cmp.Or(reportOrder, cmp.Compare(heartbeat.ViewIndex, held.ViewIndex), cmp.Compare(held.Age+now.Sub(state.heartbeatTime), heartbeat.Age)) < 0 {
 		return
 	}
+	// If this relay failed while it held a late heartbeat, the machine would have no time to find another.
+	isLate := now.Sub(state.heartbeatTime) > feed.HeartbeatInterval+feed.BurstInterval
 	state.heartbeat, state.heartbeatTime = *heartbeat, now
 	isAwaited := !state.assignment.IsConfirmed || held.ViewIndex < max(c.termIndex, c.pollIndex)
 	if held.ViewIndex < c.termIndex && heartbeat.ViewIndex >= c.termIndex {
@@ -180,7 +182,7 @@ func (c *Core) mergeHeartbeat(now clock.Instant, state *member, heartbeat *proto
 	}
 	if reportOrder > 0 {
 		c.NoteReport()
-	} else if isAwaited && heartbeat.ViewIndex > held.ViewIndex || heartbeat.StagedVersion > held.StagedVersion {
+	} else if isLate || isAwaited && heartbeat.ViewIndex > held.ViewIndex || heartbeat.StagedVersion > held.StagedVersion {
 		c.MarkDirty()
 	}
 }

@@ -197,3 +197,20 @@ func TestNewLeaderGetsTheLastHeartbeatOfASilentMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestLateHeartbeatIsForwardedAtOnce(t *testing.T) {
+	for gap, expected := range map[time.Duration]bool{feed.HeartbeatInterval: false, 2 * feed.HeartbeatInterval: true} {
+		core := NewCore(0, CoreConfig{Plan: compileTwoGroups(t), Nonce: 1, NodeCount: 1})
+		agent, now := feed.NewSubscriber(1, func(*protocol.Update) {}), clock.Instant(gap)
+		err := core.ReceiveRequest(0, agent, buildRequest(1, 0))
+		core.Flush(now.Add(-2 * minDirtyInterval))
+		heartbeat := buildRequest(1, 0)
+		heartbeat.Probe.SendTime = now
+		if err != nil || core.ReceiveRequest(now, agent, heartbeat) != nil {
+			t.Fatal("the relay refused a valid request")
+		}
+		if actual := core.Flush(now).Request != nil; actual != expected {
+			t.Errorf("a heartbeat after %v is forwarded at once: %t, expected %t", gap, actual, expected)
+		}
+	}
+}

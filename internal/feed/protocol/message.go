@@ -138,6 +138,8 @@ type Update struct {
 	// If HasLeader is set, the sender leads, or heard a leader LeaderSilence ago.
 	HasLeader     bool
 	LeaderSilence time.Duration
+	// NodeSilence is the time since any ledger node, leading or not, has replied to a relay.
+	NodeSilence time.Duration
 	// BurstPhase, unless it is 0, tells the subscriber at which instants of its own clock to send heartbeats.
 	BurstPhase time.Duration
 }

@@ -46,7 +46,7 @@ func TestFaultsOnThePathOfHeartbeatsSuspendNoHealthyMachine(t *testing.T) {
 		},
 		"late agent and a paused relay": func(s *simulation, relay, member *machine) *machine {
 			s.pauseProcess(member.host, 1500*time.Millisecond)
-			s.runUntil(s.now.Add(2 * time.Second)) // the relay has forwarded its late heartbeat
+			s.runUntil(s.now.Add(1550 * time.Millisecond))
 			s.pauseProcess(relay.host, pathFaultDuration)
 			return relay
 		},
