@@ -21,71 +21,15 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A replacement of a service with a long name could not be launched](agent-31-long-replacement-name.md)
 - [Waiting DNS queries made HAProxy drop healthy backends](clients-01-waiting-dns-queries.md)
 - [Idle DNS connections locked out new clients](clients-02-idle-dns-connections.md)
+- [After an address change, discovery listed an endpoint that was never ready](clients-03-address-change.md)
+- [A tentative IPv6 address counted as assigned](clients-04-tentative-address.md)
 - [HAProxy found only one instance on each machine](clients-05-haproxy-recipe.md)
+- [lumen logs printed another instance's log](clients-07-logs-from-stale-node.md)
 - [In a mixed region each `getaddrinfo` took 15 s](clients-08-mixed-address-families.md)
 - [Unbound blocked an agent long after its restart](clients-09-unbound-recipe.md)
 - [Large DNS answers delayed all lookups of the agent](clients-12-large-dns-answers.md)
-- [A request limit looked like an outage of the ledger](clients-61-request-limit-as-outage.md)
-- [A tentative IPv6 address counted as assigned](clients-04-tentative-address.md)
 - [An agent restart changed the offsets of a rotated log](clients-60-log-offset-after-restart.md)
-- [A shared port made an instance ready](earlier-1.6-shared-port.md)
-- [An instance whose settings were lost was never probed](earlier-2.8-unprobed-instance.md)
-- [A local user kept the agent from starting or launching](earlier-4.2-occupied-sockets.md)
-- [The checker's rule for a displaced duplicate was too wide](earlier-6.1-wide-duplicate-rule.md)
-- [A build without optimization failed to link](earlier-debug-build.md)
-- [An instance whose probe has its own port was never held](gated-04-probe-port-not-held.md)
-- [Instances that never ran counted as a drain](gated-07-added-instances-end-hold.md)
-- [In standby an `external` instance kept its old probe](gated-17-external-keeps-old-probe.md)
-- [A `oneshot`, a hung start and a port change escaped the hold](gated-18-other-missed-holds.md)
-- [The handover started refused and blocked services](gated-19-handover-starts-refused.md)
-- [A machine added while the region was armed got grants without its gate](gated-20-machine-added-while-armed.md)
-- [The handover started an `after_fence` instance beside its replacement](gated-23-gate-beside-replacement.md)
-- [A deleted pod became ready at another pod's address](gated-26-reused-pod-address.md)
-- [A repeated call started a removed or refused service](gated-65-join-starts-removed-service.md)
-- [Blocked pods kept their dependency from restarting](gated-06-blocked-pods-deadlock.md)
-- [A retried stop_command ended the next process](gated-60-stop-command-hits-successor.md)
-- [One process counted as two ready instances](gated-08-added-instance-counted-twice.md)
-- [A caller got an instance with another port](gated-01-caller-port-ignored.md)
-- [Healthy pods were never ready in standby](gated-02-caller-tied-to-one-row.md)
-- [A corrected plan lost a moved task](gated-63-corrected-plan-loses-task.md)
-- [A repeated call kept a machine suspended](gated-66-repeated-call-loses-recheck.md)
-- [A restart of the agent opened a gate that did not fit](gated-14-agent-restart-opens-gate.md)
-- [Callers beyond the first 32 were ignored](gated-09-callers-above-32.md)
-- [Late machines of a domain's outage lost the order](gated-05-domain-late-machine.md)
-- [The admission policy broke quotas](gated-21-policy-breaks-quota.md)
-- [A unit that Lumen had stopped never started again](gated-11-preempted-unit-stays-down.md)
-- [A static pod without a port stalled the second recovery](gated-13-static-pod-second-outage.md)
-- [A planned outage waited for deleted pods](gated-15-stop-waits-for-deleted-pods.md)
-- [Callers hung in standby after a fault of a directory](gated-10-wait-directory-faults.md)
-- [The notice of an exit was lost](gated-61-exit-notice-lost.md)
-- [A paused caller started without its dependency](gated-64-paused-caller-starts-late.md)
-- [A gated unit was skipped for good](package-03-gated-unit-skipped.md)
-- [A late data disk skipped the daemons and opened the gate](package-04-late-data-disk.md)
-- [One failure of the gate stalled a machine for its boot](package-06-gate-fails-once.md)
-- [Three defects of the units and the package](package-07-unit-settings.md)
-- [The dashboard offered `lumen start` of a held instance without its condition](pages-06-hold-without-condition.md)
-- [A machine with a reused ID never registered](plans-12-reused-machine-id.md)
-- [A leader that heard only its local relay kept its office](record-01-leader-with-local-relay.md)
-- [Paused relay candidates kept a dead machine listed](record-02-heartbeats-behind-paused-relays.md)
-- [Failovers with restarting nodes kept a dead machine listed without bound](record-03-restarts-keep-dead-machine.md)
-- [A long poll missed a plan change after its agent restarted](record-06-long-poll-after-restart.md)
-- [A second failover forgot the machines that the first had suspended](record-07-second-failover-partial-answers.md)
-- [A silent relay suspended healthy machines](record-08-silent-relay.md)
-- [A rolling restart of the ledger suspended every machine](record-09-rolling-restart-suspends-all.md)
-- [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
-- [With slow syncs, steady exits on one machine stopped all lookups](record-12-steady-withdrawals-stop-lookups.md)
-- [After a failover with slow syncs, answers omitted healthy machines](record-14-partial-answers-with-slow-syncs.md)
-- [A machine that sent heartbeats was suspended, and could be fenced](record-15-outdated-plan-suspends-machine.md)
-- [A failover kept a dead machine listed for over 9 s](record-16-dead-machine-across-failover.md)
-- [In a large region the fallback to the ledger nodes came too late](record-17-late-fallback.md)
-- [A removed machine's DNS name kept resolving](record-18-removed-machine-in-dns.md)
-- [In standby an exec probe never got a new `env`](plans-14-observed-probe-keeps-env.md)
-- [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
-- [A passing loss of the address blocked a replacement](record-41-address-loss-blocks-replacement.md)
-- [Relay candidates without a path to the ledger suspended their group](record-43-cut-off-candidates.md)
-- [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
-- [A replacement became ready through another service's listener](scheduler-04-replacement-shares-probe-port.md)
-- [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)
+- [A request limit looked like an outage of the ledger](clients-61-request-limit-as-outage.md)
 - [A hung watch was confirmed as current](connectors-05-hung-watch.md)
 - [The host of a readiness probe was dropped](connectors-07-probe-host.md)
 - [The sync was current after a move or a rollback](connectors-08-current-after-manual-change.md)
@@ -102,7 +46,70 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A bad annotation removed or softened an established hard edge](connectors-23-established-edge.md)
 - [The first pod of a rollout changed the probe of all](connectors-60-rollout-probe.md)
 - [Declarations of a pod were dropped without a note](connectors-63-dropped-declarations.md)
+- [An edge passed to another namespace's service](connectors-70-edge-to-other-namespace.md)
+- [A shared port made an instance ready](earlier-1.6-shared-port.md)
 - [The memory for a flow mapping was underestimated](earlier-2.17-keys-without-values.md)
+- [An instance whose settings were lost was never probed](earlier-2.8-unprobed-instance.md)
+- [A local user kept the agent from starting or launching](earlier-4.2-occupied-sockets.md)
+- [The checker's rule for a displaced duplicate was too wide](earlier-6.1-wide-duplicate-rule.md)
+- [A build without optimization failed to link](earlier-debug-build.md)
+- [A caller got an instance with another port](gated-01-caller-port-ignored.md)
+- [Healthy pods were never ready in standby](gated-02-caller-tied-to-one-row.md)
+- [An instance whose probe has its own port was never held](gated-04-probe-port-not-held.md)
+- [Late machines of a domain's outage lost the order](gated-05-domain-late-machine.md)
+- [Blocked pods kept their dependency from restarting](gated-06-blocked-pods-deadlock.md)
+- [Instances that never ran counted as a drain](gated-07-added-instances-end-hold.md)
+- [One process counted as two ready instances](gated-08-added-instance-counted-twice.md)
+- [Callers beyond the first 32 were ignored](gated-09-callers-above-32.md)
+- [Callers hung in standby after a fault of a directory](gated-10-wait-directory-faults.md)
+- [A unit that Lumen had stopped never started again](gated-11-preempted-unit-stays-down.md)
+- [A static pod without a port stalled the second recovery](gated-13-static-pod-second-outage.md)
+- [A restart of the agent opened a gate that did not fit](gated-14-agent-restart-opens-gate.md)
+- [A planned outage waited for deleted pods](gated-15-stop-waits-for-deleted-pods.md)
+- [In standby an `external` instance kept its old probe](gated-17-external-keeps-old-probe.md)
+- [A `oneshot`, a hung start and a port change escaped the hold](gated-18-other-missed-holds.md)
+- [The handover started refused and blocked services](gated-19-handover-starts-refused.md)
+- [A machine added while the region was armed got grants without its gate](gated-20-machine-added-while-armed.md)
+- [The admission policy broke quotas](gated-21-policy-breaks-quota.md)
+- [The handover started an `after_fence` instance beside its replacement](gated-23-gate-beside-replacement.md)
+- [A deleted pod became ready at another pod's address](gated-26-reused-pod-address.md)
+- [A retried stop_command ended the next process](gated-60-stop-command-hits-successor.md)
+- [The notice of an exit was lost](gated-61-exit-notice-lost.md)
+- [A corrected plan lost a moved task](gated-63-corrected-plan-loses-task.md)
+- [A paused caller started without its dependency](gated-64-paused-caller-starts-late.md)
+- [A repeated call started a removed or refused service](gated-65-join-starts-removed-service.md)
+- [A repeated call kept a machine suspended](gated-66-repeated-call-loses-recheck.md)
+- [A second election hid a power cut](ledger-70-second-election.md)
+- [An instance that was added under a stop outlasted the power cycle](ledger-71-added-instance-held.md)
+- [One reboot during a restart of the ledger ended controls](ledger-72-reboot-before-survivors.md)
+- [Reboots were counted for the wrong outage](ledger-73-evidence-of-an-outage.md)
+- [The repeat of a fence under its request ID was refused](ledger-76-repeated-fence.md)
+- [A gated unit was skipped for good](package-03-gated-unit-skipped.md)
+- [A late data disk skipped the daemons and opened the gate](package-04-late-data-disk.md)
+- [One failure of the gate stalled a machine for its boot](package-06-gate-fails-once.md)
+- [Three defects of the units and the package](package-07-unit-settings.md)
+- [The dashboard offered `lumen start` of a held instance without its condition](pages-06-hold-without-condition.md)
+- [A machine with a reused ID never registered](plans-12-reused-machine-id.md)
+- [In standby an exec probe never got a new `env`](plans-14-observed-probe-keeps-env.md)
+- [A leader that heard only its local relay kept its office](record-01-leader-with-local-relay.md)
+- [Paused relay candidates kept a dead machine listed](record-02-heartbeats-behind-paused-relays.md)
+- [Failovers with restarting nodes kept a dead machine listed without bound](record-03-restarts-keep-dead-machine.md)
+- [A long poll missed a plan change after its agent restarted](record-06-long-poll-after-restart.md)
+- [A second failover forgot the machines that the first had suspended](record-07-second-failover-partial-answers.md)
+- [A silent relay suspended healthy machines](record-08-silent-relay.md)
+- [A rolling restart of the ledger suspended every machine](record-09-rolling-restart-suspends-all.md)
+- [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
+- [A plan change suspended a relay group whose best candidate was down](record-10-boot-delays-in-service.md)
+- [With slow syncs, steady exits on one machine stopped all lookups](record-12-steady-withdrawals-stop-lookups.md)
+- [After a failover with slow syncs, answers omitted healthy machines](record-14-partial-answers-with-slow-syncs.md)
+- [A machine that sent heartbeats was suspended, and could be fenced](record-15-outdated-plan-suspends-machine.md)
+- [A failover kept a dead machine listed for over 9 s](record-16-dead-machine-across-failover.md)
+- [In a large region the fallback to the ledger nodes came too late](record-17-late-fallback.md)
+- [A removed machine's DNS name kept resolving](record-18-removed-machine-in-dns.md)
+- [A passing loss of the address blocked a replacement](record-41-address-loss-blocks-replacement.md)
+- [Relay candidates without a path to the ledger suspended their group](record-43-cut-off-candidates.md)
+- [One election during the rolling upgrade ended the quorum](repair-07-election-during-upgrade.md)
+- [The ca.pem of a reissued machine lacked the copy of cluster.json](repair-10-issued-ca-file.md)
 - [lumen status suggested a forced stop of the region](reports-01-suggested-stop.md)
 - [lumen doctor passed although no machine ran lumen gate](reports-02-missing-gate.md)
 - [The alert for a pause never fired in standby](reports-03-pause-in-standby.md)
@@ -141,3 +148,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Reboots during a loss of the quorum counted as a power cut](scheduler-17-shared-feed-after-quorum-loss.md)
 - [An instance that was ready and then unready stayed starting](record-40-ready-then-unready.md)
 - [Ledger time went back when an added node took office](ledger-14-ledger-time-goes-back.md)
+- [A replacement became ready through another service's listener](scheduler-04-replacement-shares-probe-port.md)
+- [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)

@@ -175,7 +175,10 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 			r.Phase = r.computePhase(false)
 		}
 	}
-	if r.Phase.IsReady() && !isOneshot && a.getNotification().StoppingAt != 0 {
+	if !r.Address.IsValid() { // an earlier release has saved the record
+		r.Address = a.supervisor.config.Address
+	}
+	if r.Phase.IsReady() && !isOneshot && (a.getNotification().StoppingAt != 0 || a.hasFormerAddress()) {
 		r.Phase = r.computePhase(false)
 	}
 	a.noteInterruptedProbe()

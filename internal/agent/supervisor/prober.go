@@ -101,6 +101,9 @@ func (a *attempt) checkReadiness(ctx context.Context, guard *portGuard, mainPID 
 	if err == nil {
 		err = guard.checkSharedPort(ctx, a)
 	}
+	if err == nil {
+		err = a.checkPresentAddress(ctx)
+	}
 	if err == nil && !a.isExternal() && mainPID != 0 {
 		err = probe.CheckNotStopped(mainPID)
 	}

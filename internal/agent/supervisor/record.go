@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -51,6 +52,9 @@ type record struct {
 	// UsesPlanProbe means that the probe of the active plan has replaced that of the grant; see followPlanProbe.
 	UsesPlanProbe bool `json:"uses_plan_probe,omitempty"`
 
+	// Address is the LUMEN_ADDRESS of the launch.
+	Address netip.Addr `json:"address,omitzero"`
+
 	// DirectoryName locates the data directory and the log of the grant, whatever plan follows.
 	DirectoryName string `json:"directory_name,omitempty"`
 
@@ -90,7 +94,7 @@ func (r record) computePhase(isReady bool) region.Phase {
 func (s *Supervisor) newRecord(grant region.Grant, phase region.Phase) record {
 	return record{
 		Version: recordVersion, Identity: s.identity, BootID: s.config.BootID,
-		Instance: grant.Instance, Generation: grant.Generation, Phase: phase, StartedAt: clock.Now(),
+		Instance: grant.Instance, Generation: grant.Generation, Phase: phase, StartedAt: clock.Now(), Address: s.config.Address,
 	}
 }
 
