@@ -24,7 +24,7 @@ for architecture in "${architectures[@]}"; do
     install -D "$binary" "$root/usr/bin/$program"
   done
 
-  install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*.service
+  install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*.{service,target}
   install -D -m 644 -t "$root/lib/systemd/system/mount.d" deploy/systemd/lumen-mount.conf
   install -D -m 644 -t "$root/usr/share/lumen" deploy/systemd/lumen-{gate,wait}.conf deploy/kubernetes/lumen-{wait,sync}.yaml deploy/nomad/example.nomad.hcl deploy/prometheus/alerts.yaml
   install -t "$root/usr/share/lumen" deploy/debian/link-gate-drop-ins deploy/systemd/await-directory

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	localFileSystemCheck = `ExecStartPre=/bin/sh -c '[ -e /run/lumen-local-fs ] || systemctl --quiet is-active local-fs.target || { echo "local-fs.target is not active"; exit 1; }'`
+	localFileSystemCheck = `ExecStartPre=/bin/sh -c '[ "$$(systemctl show --value -p ActiveEnterTimestampMonotonic local-fs.target)" -gt 0 ] || { echo "local-fs.target has not been reached"; exit 1; }'`
 	shutdownUnitStart    = "ExecStartPre=-/bin/systemctl start --no-block --job-mode=ignore-dependencies lumen-shutdown.service"
 )
 
@@ -21,12 +21,13 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	independence := []string{"DefaultDependencies=no", "IgnoreOnIsolate=yes", "StartLimitIntervalSec=0", "Before=basic.target"}
 	directory, arguments := t.TempDir(), []string{"verify"}
 	for name, settings := range map[string][]string{
-		"lumen-server.service":     independence,
-		"lumen-agent.service":      append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service", localFileSystemCheck, shutdownUnitStart),
-		"lumen-shutdown.service":   {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
-		"lumen-directory@.service": {"DefaultDependencies=no", "TimeoutStartSec=infinity"},
-		"lumen-sync.service":       {"Restart=always", "StartLimitIntervalSec=0"},
-		"lumen-gate.service":       {"TimeoutStartSec=infinity"},
+		"lumen-server.service":       independence,
+		"lumen-agent.service":        append(independence, "KillMode=process", "OOMPolicy=continue", "Wants=lumen-shutdown.service", localFileSystemCheck, shutdownUnitStart),
+		"lumen-shutdown.service":     {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "TimeoutStopSec=infinity"},
+		"lumen-directory@.service":   {"DefaultDependencies=no", "TimeoutStartSec=infinity"},
+		"lumen-stop-barrier@.target": {"DefaultDependencies=no", "IgnoreOnIsolate=yes", "Conflicts=shutdown.target", "Before=shutdown.target lumen-shutdown.service"},
+		"lumen-sync.service":         {"Restart=always", "StartLimitIntervalSec=0"},
+		"lumen-gate.service":         {"TimeoutStartSec=infinity"},
 	} {
 		unit, path := readFiles(t, "deploy/systemd/"+name), filepath.Join(directory, name)
 		for _, setting := range settings {

@@ -63,3 +63,16 @@ func TestPortChangeKeepsTheDowntime(t *testing.T) {
 	l.passTime(20 * time.Second)
 	l.expectHolds("db/0")
 }
+
+func TestHoldOfOneshotOutlastsAgentRestart(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1], type: oneshot, probe: {exec: ["true"]}}]`)
+	l.expectWave("db/0")
+	l.reportPhase("db/0", region.PhaseCompleted)
+	completion := l.buildState("db/0", region.PhaseCompleted)
+	l.forceHandover()
+	l.reportDown("db/0")
+	l.passTime(62 * time.Second)
+	l.registerAgent(m1, l.machines[m1].BootID, completion)
+	l.hearAllMachines()
+	l.expectHolds("db/0")
+}

@@ -77,3 +77,16 @@ func TestMachineAddedAfterAHandoverNeedsItsGate(t *testing.T) {
 		l.expectOwner(m4+1, OwnerUndecided)
 	}
 }
+
+func TestGateAfterRebootInStandbyIgnoresPredecessor(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.startInstance("db/0")
+	l.forceHandover()
+	l.changeServices("{name: db, machines: [m2]}", true, "")
+	if !l.getRecord("db/0").AwaitsPredecessor() {
+		t.Fatal("db/0 has no HoldPredecessor")
+	}
+	l.registerAgent(m2, "second")
+	l.hearAllMachines()
+	l.expectOwner(m2, OwnerScheduler)
+}

@@ -89,15 +89,15 @@ func (s *State) computeGateDemand(machine region.MachineID) (demand gateDemand) 
 }
 
 // FindDuplicateBehindGate returns an instance that gets no grant because its replacement or its predecessor may run, and
-// that the normal scheduler could start once the gate of machine opens (P3). In standby it is that scheduler which has
-// moved a gated instance away from its predecessor.
+// that the normal scheduler could start once the gate of machine opens (P3). In standby it is that scheduler which
+// moves an instance away from its predecessor, so only a machine that Lumen still owns waits for one, unless the instance is gated.
 func (s *State) FindDuplicateBehindGate(machine region.MachineID) (region.InstanceID, bool) {
 	if !s.HasRules(Version3) || len(s.replacements)+s.unaccountedCount+len(s.takeovers) == 0 {
 		return 0, false
 	}
 	for _, id := range s.plan.Machines[machine].Instances {
 		instance := s.instances[id]
-		if !instance.Phase.IsReady() && (s.mayRunElsewhere(id) || instance.AwaitsPredecessor() && (!s.isStandby || !s.IsGated(id))) {
+		if !instance.Phase.IsReady() && (s.mayRunElsewhere(id) || instance.AwaitsPredecessor() && (!s.isStandby || s.machines[machine].Owner == OwnerLumen && !s.IsGated(id))) {
 			return id, true
 		}
 	}

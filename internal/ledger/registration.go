@@ -90,10 +90,15 @@ func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState)
 		s.applyObservation(s.GetPlacement(id).Machine, found)
 	case instance.Phase.IsOpen() && instance.Generation == found.Generation:
 		s.applyPhase(id, instance, found.Phase)
-	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted && !s.mayBeOfFormerInstance(found):
+	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted && !s.mayBeOfFormerInstance(found) && !s.isJudgedByProbe(id):
 		// The process exists, whatever the ledger recorded, so it must be charged.
 		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
 	case instance.Phase.IsOpen() && !s.plan.GetService(id.Original()).Type.HasOtherSupervisor():
 		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
 	}
+}
+
+// isJudgedByProbe reports whether observations replace the completion of a oneshot, which its agent keeps on record.
+func (s *State) isJudgedByProbe(id region.InstanceID) bool {
+	return s.HasRules(Version3) && !id.IsReplacement() && s.machines[s.plan.Instances[id].Machine].Owner == OwnerScheduler && s.CanProbe(id)
 }

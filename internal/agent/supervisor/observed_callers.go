@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -85,14 +86,19 @@ func (s *Supervisor) ForgetCaller(caller CallerRecord) {
 	s.updateCallers(func() { s.matching.passed = slices.DeleteFunc(s.matching.passed, caller.isSameCaller) })
 }
 
-// ClaimAddress implements GatedRunner. An address that the host lacks belongs to one pod at a time, so its
-// earlier holder has been deleted, and a probe would reach the new one (P5).
+// ClaimAddress implements GatedRunner. An address that the host lacks belongs to one pod at a time, so its earlier holder has been
+// deleted, and a probe would reach the new one (P5). Callers with disjoint ports may instead be two services of one guest.
 func (s *Supervisor) ClaimAddress(caller CallerRecord) {
 	if !caller.Address.IsValid() || caller.Address == s.config.Address || transport.MayHaveAddress(caller.Address) {
 		return
 	}
+	ports := s.listCallerPorts(caller)
 	isDisplaced := func(earlier CallerRecord) bool {
-		return earlier.Address == caller.Address && !earlier.isSameCaller(caller)
+		if earlier.Address != caller.Address || earlier.isSameCaller(caller) {
+			return false
+		}
+		earlierPorts := s.listCallerPorts(earlier)
+		return len(ports) == 0 || len(earlierPorts) == 0 || slices.ContainsFunc(earlierPorts, func(port uint16) bool { return slices.Contains(ports, port) })
 	}
 	s.updateCallers(func() {
 		s.matching.passed = slices.DeleteFunc(s.matching.passed, isDisplaced)
@@ -102,6 +108,17 @@ func (s *Supervisor) ClaimAddress(caller CallerRecord) {
 			}
 		}
 	})
+}
+
+// listCallerPorts returns the ports at which caller may serve or be probed.
+func (s *Supervisor) listCallerPorts(caller CallerRecord) []uint16 {
+	ports := []uint16{caller.Port}
+	for _, spec := range s.getSpecs() {
+		if strings.EqualFold(spec.ServiceName, caller.Service) {
+			ports = append(ports, cmp.Or(caller.Port, spec.Port), spec.Probe.Port)
+		}
+	}
+	return slices.DeleteFunc(ports, func(port uint16) bool { return port == 0 })
 }
 
 // ListCallerIDs implements GatedRunner.

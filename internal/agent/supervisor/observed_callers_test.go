@@ -37,3 +37,16 @@ func TestObservedCallerIsForgottenOnlyIfAnotherHasItsPodAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersShareAddressOnlyWithDisjointPorts(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	for port, expected := range map[uint16]string{0: "", 8080: "", 8081: "db-0"} {
+		m.MatchCallers([]region.InstanceState{{}})
+		m.NotePassedCaller(CallerRecord{Service: "db", ID: "db-0", Address: podAddress, Port: 8080})
+		m.ClaimAddress(CallerRecord{Service: "db.test", ID: "db-0", Address: podAddress, Port: port})
+		if actual := m.getObservedID(0); actual != expected {
+			t.Errorf("port %d: caller ID = %q, expected %q", port, actual, expected)
+		}
+	}
+}

@@ -21,9 +21,13 @@ type shutdownStep struct {
 // planSpecs, which may lack any instance, and of the grants' own settings. An external or gated instance
 // is left to its supervisor unless it depends on a local instance. Only Close may follow.
 func (s *Supervisor) StopAll(ctx context.Context, planSpecs map[region.InstanceID]Spec) error {
-	steps := orderShutdown(s.listRunningAttempts(), planSpecs)
+	return s.stopAttempts(ctx, s.listRunningAttempts(), planSpecs, runSystemctl)
+}
+
+func (s *Supervisor) stopAttempts(ctx context.Context, attempts []*attempt, planSpecs map[region.InstanceID]Spec, systemctl systemctlFunc) error {
+	steps, barriers := orderShutdown(attempts, planSpecs), listStopBarriers(ctx, systemctl, s.config.Logger, attempts)
 	for _, step := range steps {
-		go step.stopInstances()
+		go step.stopInstances(ctx, barriers)
 	}
 	for _, step := range steps {
 		if err := awaitSignal(ctx, step.finished.done); err != nil {
@@ -99,7 +103,7 @@ func (s *shutdownStep) waitsFor(other *shutdownStep, isVisited map[*shutdownStep
 }
 
 // stopInstances also returns after Close, which finishes every attempt.
-func (s *shutdownStep) stopInstances() {
+func (s *shutdownStep) stopInstances(ctx context.Context, barriers *stopBarriers) {
 	defer s.finished.set()
 	for dependent := range s.dependents {
 		<-dependent.finished.done
@@ -107,7 +111,11 @@ func (s *shutdownStep) stopInstances() {
 	var stopping []*attempt
 	for _, a := range s.attempts {
 		a.isShuttingDown.Store(true)
-		if a.canStop() && (s.hasDependency || !a.spec.isExternal()) {
+		isAwaited := a.canStop() && (s.hasDependency || !a.spec.isExternal())
+		if a.spec.isExternal() {
+			barriers.releaseUnit(ctx, a, isAwaited)
+		}
+		if isAwaited {
 			a.stopRequested.set()
 			stopping = append(stopping, a)
 		}
@@ -117,11 +125,11 @@ func (s *shutdownStep) stopInstances() {
 	}
 }
 
-// getStopCommand replaces the stop_command of a gated unit during a shutdown. lumen-wait.conf orders the unit's
-// stop job after lumen shutdown, so a plain "systemctl stop" would wait for its own caller.
+// getStopCommand replaces the stop_command of a gated unit during a shutdown. The command joins
+// the stop job that systemd has queued, which keeps its order and continues after stop_timeout.
 func (a *attempt) getStopCommand() []string {
 	if a.isShuttingDown.Load() && a.isSystemdUnit() {
-		return []string{"/bin/systemctl", "stop", "--job-mode=ignore-dependencies", "--", a.gated.callerID}
+		return []string{"/bin/systemctl", "stop", "--", a.gated.callerID}
 	}
 	return a.spec.StopCommand
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +68,35 @@ func TestStopAllFollowsSavedSettingsWithoutPlan(t *testing.T) {
 	requireSuccess(t, m.StopAll(ctx, nil))
 	if order, _ := os.ReadFile(filepath.Join(directory, "order")); string(order) != "proxy\napp\ndisk\n" {
 		t.Errorf("exit order = %q, expected proxy, app, disk", order)
+	}
+}
+
+func TestShutdownReleasesBarriersInOrderAndNeverReordersUnit(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	newUnit := func(name string, dependencyNames ...string) *attempt {
+		a := m.newAttempt(record{Caller: CallerRecord{ID: name + ".service"}})
+		a.spec.ServiceName, a.spec.DependencyNames = name, dependencyNames
+		a.finished.set()
+		return a
+	}
+	var commands []string
+	systemctl := func(_ context.Context, arguments ...string) ([]byte, error) {
+		commands = append(commands, strings.Join(arguments, " "))
+		return []byte(`1 lumen-stop-barrier@db.service.target stop waiting
+2 lumen-stop-barrier@api.service.target stop waiting
+3 lumen-stop-barrier@unknown.service.target stop waiting
+4 lumen-stop-barrier@late.service.target start waiting
+`), nil
+	}
+	api := newUnit("api", "db")
+	requireSuccess(t, m.stopAttempts(t.Context(), []*attempt{newUnit("db"), api}, nil, systemctl))
+	expected := []string{
+		"stop --job-mode=ignore-dependencies -- lumen-stop-barrier@api.service.target lumen-stop-barrier@unknown.service.target",
+		"stop --job-mode=ignore-dependencies -- lumen-stop-barrier@db.service.target",
+	}
+	if !slices.Equal(commands[1:], expected) || slices.Contains(api.getStopCommand(), "--job-mode=ignore-dependencies") {
+		t.Errorf("commands = %q and stop command = %q, expected %q and an ordered stop", commands[1:], api.getStopCommand(), expected)
 	}
 }
 

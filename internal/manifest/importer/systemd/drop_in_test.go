@@ -17,5 +17,6 @@ func TestShippedDropInIsRecognized(t *testing.T) {
 		inputtest.CheckErrors(t, err)
 		imported.Complete(imported.Services)
 		inputtest.CheckEqual(t, isNoteExpected, strings.Contains(fmt.Sprint(imported.Notes), "does not wait for a grant"))
+		inputtest.CheckEqual(t, false, strings.Contains(fmt.Sprint(imported.Notes), "lumen-stop-barrier"))
 	}
 }

@@ -10,6 +10,9 @@ import (
 
 const waitDropIn = "/usr/share/lumen/lumen-wait.conf"
 
+// stopBarrierPrefix begins the name of the target that waitDropIn pulls in. It orders only the host's shutdown.
+const stopBarrierPrefix = "lumen-stop-barrier@"
+
 // staysActive reports whether a unit is a service that systemctl is-active can probe.
 func (u *loadedUnit) staysActive() bool {
 	kind, _ := u.getSetting("Service", "Type")

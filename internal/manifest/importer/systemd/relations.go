@@ -67,7 +67,7 @@ func (t *translator) listReferences(loaded *loadedUnit) iter.Seq[reference] {
 				if other.isTemplate() {
 					other = other.replaceInstance(cmp.Or(instance, prefix))
 				}
-				if !yield(reference{&loaded.directives[index], rule, t.resolveAlias(other)}) {
+				if !strings.HasPrefix(string(other), stopBarrierPrefix) && !yield(reference{&loaded.directives[index], rule, t.resolveAlias(other)}) {
 					return
 				}
 			}
