@@ -150,3 +150,9 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Ledger time went back when an added node took office](ledger-14-ledger-time-goes-back.md)
 - [A replacement became ready through another service's listener](scheduler-04-replacement-shares-probe-port.md)
 - [The leader panicked after a plan change in a stalled recovery](scheduler-19-leader-panic.md)
+- [A shutdown discarded systemd's order of gated units](package-70-shutdown-discards-unit-order.md)
+- [An upgraded agent never started after a mount had been stopped](package-71-upgraded-agent-never-starts.md)
+- [A call closed the grant of a live caller with the same address](gated-70-shared-address.md)
+- [A shutdown ran the stop_command of a caller that had exited](gated-72-shutdown-stops-moved-caller.md)
+- [An agent restart ended the hold of a retired oneshot](gated-73-agent-restart-ends-hold.md)
+- [A gate never opened after a reboot in standby](gated-74-gate-waits-for-predecessor.md)

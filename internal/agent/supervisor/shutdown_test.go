@@ -100,6 +100,19 @@ func TestShutdownReleasesBarriersInOrderAndNeverReordersUnit(t *testing.T) {
 	}
 }
 
+func TestShutdownOmitsCallerThatHasExited(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	caller := CallerRecord{Service: "db", ID: "db-0"}
+	m.MatchCallers([]region.InstanceState{{}})
+	m.NotePassedCaller(caller)
+	runningCount := len(m.listRunningAttempts())
+	m.ForgetCaller(caller)
+	if remainingCount := len(m.listRunningAttempts()); runningCount != 1 || remainingCount != 0 {
+		t.Errorf("%d attempts before the exit and %d after it, expected 1 and 0", runningCount, remainingCount)
+	}
+}
+
 func TestShutdownOrderPrefersActivePlanInCycle(t *testing.T) {
 	steps := orderShutdown([]*attempt{
 		{spec: Spec{ServiceName: "a", DependencyNames: []string{"b"}}},

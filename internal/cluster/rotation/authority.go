@@ -89,6 +89,23 @@ func (i *Issuer) FinishRotation(ctx context.Context, skipsMachines bool) (skippe
 	return skipped, i.setAuthorities(ctx, i.authority.KeyPair.Certificate)
 }
 
+// checkHostsTrustSuccessor guards a node's first certificate of the new CA. A host learns of that CA only from a node that it can verify.
+func (i *Issuer) checkHostsTrustSuccessor(ctx context.Context) error {
+	list, err := i.operator.ListCertificates(ctx)
+	if err != nil || slices.Index(list.Authorities, i.authority.Name()) == 0 {
+		return err
+	}
+	hosts, err := i.operator.ListHosts(ctx)
+	if err != nil {
+		return err
+	}
+	if _, failures := i.listOutdatedHosts(ctx, hosts); len(failures) > 0 {
+		return fmt.Errorf("%w\nthese hosts (%d) may not trust %s yet, and would be locked out; start them, or pass the former CA as --ca",
+			errors.Join(failures[:min(len(failures), maxListedHosts)]...), len(failures), i.authority.Name())
+	}
+	return nil
+}
+
 // listOutdatedHosts returns the hosts that trust this CA and have another's certificate.
 func (i *Issuer) listOutdatedHosts(ctx context.Context, hosts []client.Host) (outdated []client.Host, failures []error) {
 	outdated = make([]client.Host, len(hosts))

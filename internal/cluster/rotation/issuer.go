@@ -115,7 +115,11 @@ func (i *Issuer) RotateHost(ctx context.Context, holder string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := i.callHost(ctx, host, http.MethodGet, nil); err != nil {
+	certificate, err := i.callHost(ctx, host, http.MethodGet, nil)
+	if err == nil && GetIdentity(host).Role == pki.RoleLedger && certificate.Issuer != i.authority.Name() {
+		err = i.checkHostsTrustSuccessor(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	authority, issueIndex, err := i.recordIssue(ctx, host.Holder)

@@ -60,6 +60,15 @@ func TestRotationRetiresTheAuthorityOnlyWhenNobodyIsLockedOutOrItIsForced(t *tes
 	c.expectResult("is retired", c.issueCredentials("ca", "user/third", "third"))
 }
 
+func TestNodeKeepsTheFormerAuthorityWhileAHostIsSilent(t *testing.T) {
+	c := startCluster(t)
+	c.expectResult("", c.openAuthority("ca").BeginRotation(t.Context(), c.getPath("ca-2")))
+	c.hosts["machine/m2"].server.Close()
+	c.expectResult("would be locked out", c.openAuthority("ca-2").RotateHost(t.Context(), "node/ledger"))
+	c.expectResult("", c.openAuthority("ca").RotateHost(t.Context(), "node/ledger"))
+	c.expectResult("", c.openAuthority("ca-2").RotateHost(t.Context(), "machine/m1"))
+}
+
 func TestMachineIssuerMustBeOfTheNewestAuthorityAndUnrevoked(t *testing.T) {
 	c := startCluster(t)
 	checkIssuer := func(issuer *pki.Authority, cluster *testCluster) error {
