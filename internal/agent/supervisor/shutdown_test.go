@@ -23,7 +23,7 @@ func TestStopReachesWorkerThatIsForkedAfterTheSignal(t *testing.T) {
 	t.Parallel()
 	spec := newShellSpec(`work() { trap 'echo signaled >worker; exit' TERM; while :; do sleep 0.05; done; }
 trap 'work & sleep 1 && echo finished >cleanup; wait; exit' TERM; echo >started; while :; do sleep 0.05; done`)
-	spec.StopTimeout = 10 * time.Second
+	spec.StopTimeout = 6 * time.Second
 	m := launchOne(t, spec)
 	m.readFile("started")
 	m.Stop(firstGrant)
@@ -32,6 +32,19 @@ trap 'work & sleep 1 && echo finished >cleanup; wait; exit' TERM; echo >started;
 		_, err := os.Stat(m.getDataPath(name))
 		requireSuccess(t, err)
 	}
+}
+
+func TestStopSparesChildThatSavesAfterTheSignal(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(`save() { trap exit TERM; sleep 1; echo >saved; }
+trap 'save & wait; exit' TERM; echo >started; while :; do sleep 0.05; done`)
+	spec.StopTimeout = time.Minute
+	m := launchOne(t, spec)
+	m.readFile("started")
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	_, err := os.Stat(m.getDataPath("saved"))
+	requireSuccess(t, err)
 }
 
 func TestStopAllFollowsSavedSettingsWithoutPlan(t *testing.T) {

@@ -29,7 +29,11 @@ type termination struct {
 func (t *processTree) stopMembers(ctx context.Context, members []member, getKillTime func() clock.Instant) {
 	stop := termination{tree: t, isListed: map[int]bool{}}
 	stop.addMembers(members)
-	for ; getKillTime() > clock.Now(); stop.addProcesses(stop.listLateWorkers()) {
+	for startTime := clock.Now(); getKillTime() > clock.Now(); {
+		// A late worker looks the same as a child that saves its parent's data, which therefore has the first half of the time.
+		if clock.Now().Sub(startTime) >= getKillTime().Sub(clock.Now()) {
+			stop.addProcesses(stop.listLateWorkers())
+		}
 		stop.requestExits()
 		waitContext, cancel := context.WithTimeout(ctx, min(workerSearchInterval, getKillTime().Sub(clock.Now())))
 		stop.members = awaitMembers(waitContext, stop.members)
