@@ -46,6 +46,7 @@ type Batch struct {
 	Durations      []StartDuration
 	FailureResets  []region.InstanceID // their counts of failed attempts become 0
 	Waivers        []Waiver
+	LocalWaivers   []LocalWaiver
 	Replacements   ReplacementCommands
 	Wave           Wave
 	Preparations   []region.InstanceID // the instances to prepare, in the generation of Wave
@@ -63,7 +64,7 @@ func (b *Batch) getVersion() Version { return cmp.Or(b.Version, LatestVersion) }
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
-		len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates)
+		len(b.LocalWaivers) + len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -198,6 +199,9 @@ func (s *State) applyDecisions(batch *Batch) {
 		if s.AcceptsWaiver(waiver) {
 			s.setWaiver(waiver.Edge, waiver.Cause)
 		}
+	}
+	for _, waiver := range batch.LocalWaivers {
+		s.applyLocalWaiver(waiver)
 	}
 	s.applyReplacementCommands(batch.Replacements, batch.Wave.Generation)
 	s.applyWave(batch.Wave)

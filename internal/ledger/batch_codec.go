@@ -41,6 +41,7 @@ func (b *Batch) Encode() []byte {
 		FailureResets:     column.Convert[uint32](b.FailureResets),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
+		LocalWaivers:      column.Map(b.LocalWaivers, LocalWaiver.encode),
 		WaveGeneration:    uint32(b.Wave.Generation),
 		WaveInstances:     column.Convert[uint32](b.Wave.Instances),
 		Preparations:      column.Convert[uint32](b.Preparations),
@@ -125,6 +126,11 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	for i, edge := range message.WaiverEdges {
 		batch.Waivers = append(batch.Waivers, Waiver{plan.EdgeID(edge), WaiverCause(message.WaiverCauses[i])})
 	}
+	localWaivers, err := decodeLocalWaivers(compiled, message.LocalWaivers)
+	if err != nil {
+		return nil, err
+	}
+	batch.LocalWaivers = localWaivers
 	return batch, nil
 }
 

@@ -138,7 +138,7 @@ func (s *State) checkPlacement(id region.InstanceID) Rejection {
 	}
 	for _, edgeID := range s.localEdges[placement.Service] {
 		edge := s.plan.Edges[edgeID]
-		if s.waivers[edgeID] == NotWaived && !s.ready.IsEdgeSatisfied(edge, placement.Machine) {
+		if !s.IsWaivedOn(edgeID, placement.Machine) && !s.ready.IsEdgeSatisfied(edge, placement.Machine) {
 			return Rejection{Reason: ReasonLocalDependency, Service: edge.To}
 		}
 	}

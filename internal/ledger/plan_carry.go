@@ -31,7 +31,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 		})
 	resetReusedRows(&carried, reused, added)
 	s.carryStops(next, &carried, reused.Instances)
-	carried.lowered = s.carryMinReadies(next)
+	carried.lowered, carried.waivedMachines = s.carryMinReadies(next), s.carryWaivedMachines(next)
 	return carried
 }
 

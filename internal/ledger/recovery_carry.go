@@ -181,7 +181,7 @@ func (s *Snapshot) BeginsPaused() bool { return s.isPaused }
 // KeepPermissions carries the records that allow starts: waivers, lowered min_ready, and the fences of silentMachines.
 // An outdated one would be unsafe, so lost must have the snapshot's plan and every committed entry.
 func (s *Snapshot) KeepPermissions(lost *State, silentMachines []region.MachineID) *Snapshot {
-	s.waivers, s.lowered = slices.Clone(lost.waivers), maps.Clone(lost.lowered)
+	s.waivers, s.waivedMachines, s.lowered = slices.Clone(lost.waivers), lost.waivedMachines, maps.Clone(lost.lowered)
 	for _, id := range silentMachines {
 		if former, machine := &lost.machines[id], &s.machines[id]; former.IsFenced {
 			machine.Status, machine.IsUnaccounted, machine.Registration = StatusAbsent, false, s.index

@@ -15,7 +15,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
 			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver stopRecords archivedRequests",
-			"carried if no entry is missing":  "waivers lowered",
+			"carried if no entry is missing":  "waivers waivedMachines lowered",
 			"belongs to the new epoch":        "index term termIndex generation version recentWaivers",
 			"ends with standby":               "isStandby downtime automaticHandoverIndex",
 			"reported after the registration": "unplannedCallers",

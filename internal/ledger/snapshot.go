@@ -53,6 +53,7 @@ func (s *Snapshot) Encode() []byte {
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
+		LocalWaivers:        s.waivedMachines.encode(),
 		UnplannedCallers:    s.encodeUnplannedCallers(),
 		Plans:               s.plans.encode(),
 		Durations:           encodeDurations(s.ListDurations()),
@@ -111,6 +112,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	limits, err := decodeWaivedMachines(compiled, message.LocalWaivers)
+	if err != nil {
+		return nil, err
+	}
 	lowered, err := decodeMinReadies(compiled, message.LoweredMinReadies)
 	if err != nil {
 		return nil, err
@@ -144,29 +149,30 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,
 
-		version:      Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
-		index:        region.LedgerIndex(message.Index),
-		term:         region.Term(message.Term),
-		termIndex:    region.LedgerIndex(message.TermIndex),
-		watermark:    region.LedgerIndex(message.Watermark),
-		generation:   region.Generation(message.Generation),
-		instances:    instances,
-		events:       column.Map(message.Events, decodeEvent),
-		isPaused:     message.IsPaused,
-		isStandby:    message.IsStandby,
-		downtime:     downtimes,
-		takeovers:    column.Convert[region.InstanceID](message.Takeovers),
-		machines:     column.Map(message.Machines, decodeMachine),
-		budgets:      column.Convert[region.Milliwatts](message.BudgetMilliwatts),
-		waivers:      column.Convert[WaiverCause](message.WaiverCauses),
-		plans:        plans,
-		durations:    durationTable(nil).addRecords(durations),
-		chronology:   decodeChronology(message.Chronology),
-		replacements: replacements,
-		preparations: preparations,
-		lowered:      lowered,
-		trust:        decodeTrust(message.Trust),
-		sync:         decodeSyncRecord(message.Sync),
+		version:        Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
+		index:          region.LedgerIndex(message.Index),
+		term:           region.Term(message.Term),
+		termIndex:      region.LedgerIndex(message.TermIndex),
+		watermark:      region.LedgerIndex(message.Watermark),
+		generation:     region.Generation(message.Generation),
+		instances:      instances,
+		events:         column.Map(message.Events, decodeEvent),
+		isPaused:       message.IsPaused,
+		isStandby:      message.IsStandby,
+		downtime:       downtimes,
+		takeovers:      column.Convert[region.InstanceID](message.Takeovers),
+		machines:       column.Map(message.Machines, decodeMachine),
+		budgets:        column.Convert[region.Milliwatts](message.BudgetMilliwatts),
+		waivedMachines: limits,
+		waivers:        column.Convert[WaiverCause](message.WaiverCauses),
+		plans:          plans,
+		durations:      durationTable(nil).addRecords(durations),
+		chronology:     decodeChronology(message.Chronology),
+		replacements:   replacements,
+		preparations:   preparations,
+		lowered:        lowered,
+		trust:          decodeTrust(message.Trust),
+		sync:           decodeSyncRecord(message.Sync),
 	}), nil
 }
 

@@ -72,7 +72,8 @@ type records struct {
 	automaticHandoverIndex region.LedgerIndex // of the latest
 
 	stopRecords      stopRecords
-	recentWaivers    []edgeKey         // sorted: what operators have waived since the latest outage; never modified, so copies may share it
+	recentWaivers    []edgeKey // sorted: what operators have waived since the latest outage; never modified, so copies may share it
+	waivedMachines   waivedMachines
 	archivedRequests []archivedRequest // only ever appended to, so copies may share it
 	hasHandedOver    bool              // so the region has a normal scheduler; false before Version3
 

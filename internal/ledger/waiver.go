@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -24,13 +25,13 @@ type Waiver struct {
 	Cause WaiverCause
 }
 
-// GetWaiver returns the cause for which an edge is waived.
+// GetWaiver returns the cause for which an edge is waived on any machine.
 func (s *State) GetWaiver(edge plan.EdgeID) WaiverCause { return s.waivers[edge] }
 
 // AcceptsWaiver reports whether the edge is soft and in force, and the cause holds. Only the
 // leader has a clock, so a timeout is taken on trust while the target is not ready.
 func (s *State) AcceptsWaiver(waiver Waiver) bool {
-	return s.plan.Edges[waiver.Edge].Soft && s.waivers[waiver.Edge] == NotWaived && s.HasCause(waiver)
+	return s.plan.Edges[waiver.Edge].Soft && !s.IsWaivedEverywhere(waiver.Edge) && s.HasCause(waiver)
 }
 
 // HasCause reports whether the state of the edge's target justifies the waiver.
@@ -48,7 +49,12 @@ func (s *State) HasCause(waiver Waiver) bool {
 }
 
 func (s *State) setWaiver(edge plan.EdgeID, cause WaiverCause) {
-	if s.waivers[edge] != cause {
+	isLimited := s.waivedMachines[edge] != nil
+	if isLimited {
+		s.waivedMachines = maps.Clone(s.waivedMachines)
+		delete(s.waivedMachines, edge)
+	}
+	if s.waivers[edge] != cause || isLimited {
 		s.waivers[edge] = cause
 		s.changes.Waivers = append(s.changes.Waivers, edge)
 	}
@@ -73,17 +79,6 @@ func (s *State) expireWaiversOfDependent(dependent region.ServiceID, machine reg
 	for _, edge := range s.plan.Services[dependent].Dependencies {
 		if !keepsOperatorWaivers || s.waivers[edge] != WaivedByOperator {
 			s.setWaiver(edge, NotWaived)
-		}
-	}
-}
-
-// expireLocalWaivers follows a reboot. A timeout on another machine says nothing about the dependencies on this one.
-func (s *State) expireLocalWaivers(machine region.MachineID) {
-	for _, id := range s.plan.Machines[machine].Instances {
-		for _, edge := range s.localEdges[s.plan.Instances[id].Service] {
-			if s.waivers[edge] == WaivedByTimeout {
-				s.setWaiver(edge, NotWaived)
-			}
 		}
 	}
 }

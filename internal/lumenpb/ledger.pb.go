@@ -350,6 +350,59 @@ func (x *Callers) GetUnplannedPorts() []uint32 {
 	return nil
 }
 
+// The machines on which the soft_timeout of an edge with machine scope has passed.
+type LocalWaiver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Machines      []uint32               `protobuf:"varint,2,rep,packed,name=machines,proto3" json:"machines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalWaiver) Reset() {
+	*x = LocalWaiver{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalWaiver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalWaiver) ProtoMessage() {}
+
+func (x *LocalWaiver) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalWaiver.ProtoReflect.Descriptor instead.
+func (*LocalWaiver) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LocalWaiver) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
+func (x *LocalWaiver) GetMachines() []uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
 // The data of one ledger entry. This is a disk format.
 type LedgerBatch struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -366,6 +419,7 @@ type LedgerBatch struct {
 	Generation        uint32                 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	WaiverEdges       []uint32               `protobuf:"varint,13,rep,packed,name=waiver_edges,json=waiverEdges,proto3" json:"waiver_edges,omitempty"`
 	WaiverCauses      []byte                 `protobuf:"bytes,14,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	LocalWaivers      []*LocalWaiver         `protobuf:"bytes,345,rep,name=local_waivers,json=localWaivers,proto3" json:"local_waivers,omitempty"`
 	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
 	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
@@ -389,7 +443,7 @@ type LedgerBatch struct {
 
 func (x *LedgerBatch) Reset() {
 	*x = LedgerBatch{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +455,7 @@ func (x *LedgerBatch) String() string {
 func (*LedgerBatch) ProtoMessage() {}
 
 func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[4]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +468,7 @@ func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerBatch.ProtoReflect.Descriptor instead.
 func (*LedgerBatch) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerBatch) GetFormatVersion() uint32 {
@@ -504,6 +558,13 @@ func (x *LedgerBatch) GetWaiverEdges() []uint32 {
 func (x *LedgerBatch) GetWaiverCauses() []byte {
 	if x != nil {
 		return x.WaiverCauses
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetLocalWaivers() []*LocalWaiver {
+	if x != nil {
+		return x.LocalWaivers
 	}
 	return nil
 }
@@ -638,7 +699,7 @@ type GateCommands struct {
 
 func (x *GateCommands) Reset() {
 	*x = GateCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +711,7 @@ func (x *GateCommands) String() string {
 func (*GateCommands) ProtoMessage() {}
 
 func (x *GateCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[5]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +724,7 @@ func (x *GateCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateCommands.ProtoReflect.Descriptor instead.
 func (*GateCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GateCommands) GetSurgeMachines() []uint32 {
@@ -697,7 +758,7 @@ type PowerEvidence struct {
 
 func (x *PowerEvidence) Reset() {
 	*x = PowerEvidence{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +770,7 @@ func (x *PowerEvidence) String() string {
 func (*PowerEvidence) ProtoMessage() {}
 
 func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +783,7 @@ func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence.ProtoReflect.Descriptor instead.
 func (*PowerEvidence) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
@@ -753,7 +814,7 @@ type MachineContact struct {
 
 func (x *MachineContact) Reset() {
 	*x = MachineContact{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +826,7 @@ func (x *MachineContact) String() string {
 func (*MachineContact) ProtoMessage() {}
 
 func (x *MachineContact) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +839,7 @@ func (x *MachineContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineContact.ProtoReflect.Descriptor instead.
 func (*MachineContact) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MachineContact) GetBootIndex() uint64 {
@@ -830,7 +891,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +903,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +916,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -907,7 +968,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +980,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +993,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -988,7 +1049,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1061,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1074,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -1093,7 +1154,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1166,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1179,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1161,7 +1222,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1234,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1247,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1227,7 +1288,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1300,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1313,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1323,7 +1384,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1396,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1409,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1384,7 +1445,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1457,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1470,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -1452,6 +1513,7 @@ type LedgerSnapshot struct {
 	Machines               []*LedgerSnapshot_Machine `protobuf:"bytes,10,rep,name=machines,proto3" json:"machines,omitempty"`
 	BudgetMilliwatts       []int64                   `protobuf:"varint,11,rep,packed,name=budget_milliwatts,json=budgetMilliwatts,proto3" json:"budget_milliwatts,omitempty"`
 	WaiverCauses           []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	LocalWaivers           []*LocalWaiver            `protobuf:"bytes,345,rep,name=local_waivers,json=localWaivers,proto3" json:"local_waivers,omitempty"` // each limits the timeout of its edge in waiver_causes
 	InstanceHolds          []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
 	Events                 []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
 	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
@@ -1478,7 +1540,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1552,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1565,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1614,6 +1676,13 @@ func (x *LedgerSnapshot) GetBudgetMilliwatts() []int64 {
 func (x *LedgerSnapshot) GetWaiverCauses() []byte {
 	if x != nil {
 		return x.WaiverCauses
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetLocalWaivers() []*LocalWaiver {
+	if x != nil {
+		return x.LocalWaivers
 	}
 	return nil
 }
@@ -1769,7 +1838,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1850,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1863,7 @@ func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence_OffReading.ProtoReflect.Descriptor instead.
 func (*PowerEvidence_OffReading) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *PowerEvidence_OffReading) GetTargetKind() uint32 {
@@ -1845,7 +1914,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1926,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1939,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2036,7 +2105,10 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tinstances\x18\x02 \x03(\aR\tinstances\x12-\n" +
 	"\x12unplanned_services\x18\x03 \x03(\tR\x11unplannedServices\x12#\n" +
 	"\runplanned_ids\x18\x04 \x03(\tR\funplannedIds\x12'\n" +
-	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"\xb7\n" +
+	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"=\n" +
+	"\vLocalWaiver\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
+	"\bmachines\x18\x02 \x03(\rR\bmachines\"\xf4\n" +
 	"\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -2054,7 +2126,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"generation\x18\f \x01(\rR\n" +
 	"generation\x12!\n" +
 	"\fwaiver_edges\x18\r \x03(\rR\vwaiverEdges\x12#\n" +
-	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12'\n" +
+	"\rwaiver_causes\x18\x0e \x01(\fR\fwaiverCauses\x12;\n" +
+	"\rlocal_waivers\x18\xd9\x02 \x03(\v2\x15.lumen.v1.LocalWaiverR\flocalWaivers\x12'\n" +
 	"\x0fwave_generation\x18\x0f \x01(\rR\x0ewaveGeneration\x12%\n" +
 	"\x0ewave_instances\x18\x10 \x03(\rR\rwaveInstances\x12-\n" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
@@ -2149,7 +2222,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x86\x12\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc3\x12\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2170,7 +2243,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bmachines\x18\n" +
 	" \x03(\v2 .lumen.v1.LedgerSnapshot.MachineR\bmachines\x12+\n" +
 	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12#\n" +
-	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12%\n" +
+	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12;\n" +
+	"\rlocal_waivers\x18\xd9\x02 \x03(\v2\x15.lumen.v1.LocalWaiverR\flocalWaivers\x12%\n" +
 	"\x0einstance_holds\x18\r \x01(\fR\rinstanceHolds\x12-\n" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
@@ -2233,37 +2307,38 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
 	(*Reports)(nil),                  // 2: lumen.v1.Reports
 	(*Callers)(nil),                  // 3: lumen.v1.Callers
-	(*LedgerBatch)(nil),              // 4: lumen.v1.LedgerBatch
-	(*GateCommands)(nil),             // 5: lumen.v1.GateCommands
-	(*PowerEvidence)(nil),            // 6: lumen.v1.PowerEvidence
-	(*MachineContact)(nil),           // 7: lumen.v1.MachineContact
-	(*Preemption)(nil),               // 8: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 9: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 10: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 11: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 12: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 13: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 14: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 15: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 16: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 17: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 18: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 19: lumen.v1.Control
-	(*TrustChange)(nil),              // 20: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 21: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 22: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 23: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 24: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 25: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 26: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 27: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 28: lumen.v1.LoweredMinReady
+	(*LocalWaiver)(nil),              // 4: lumen.v1.LocalWaiver
+	(*LedgerBatch)(nil),              // 5: lumen.v1.LedgerBatch
+	(*GateCommands)(nil),             // 6: lumen.v1.GateCommands
+	(*PowerEvidence)(nil),            // 7: lumen.v1.PowerEvidence
+	(*MachineContact)(nil),           // 8: lumen.v1.MachineContact
+	(*Preemption)(nil),               // 9: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 10: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 11: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 12: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 13: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 14: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 15: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 16: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 17: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 18: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 19: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 20: lumen.v1.Control
+	(*TrustChange)(nil),              // 21: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 22: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 23: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 24: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 25: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 26: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 27: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 28: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 29: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2271,38 +2346,40 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	3,  // 2: lumen.v1.Reports.callers:type_name -> lumen.v1.Callers
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
-	19, // 5: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	12, // 6: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	20, // 7: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	21, // 8: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	22, // 9: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	23, // 10: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	9,  // 11: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	8,  // 12: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	6,  // 13: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	5,  // 14: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	17, // 15: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	14, // 16: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	15, // 17: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	18, // 18: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	24, // 19: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	13, // 20: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 21: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	12, // 22: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	25, // 23: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	26, // 24: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	27, // 25: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	10, // 26: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	11, // 27: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	28, // 28: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	7,  // 29: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	7,  // 30: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	7,  // 31: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
+	20, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	13, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	21, // 8: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	22, // 9: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	23, // 10: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	24, // 11: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	10, // 12: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	9,  // 13: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	7,  // 14: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	6,  // 15: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	18, // 16: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	15, // 17: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	16, // 18: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	19, // 19: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	4,  // 20: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
+	25, // 21: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	14, // 22: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 23: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	13, // 24: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	26, // 25: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	27, // 26: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	28, // 27: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	11, // 28: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	12, // 29: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	29, // 30: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	8,  // 31: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	8,  // 32: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	8,  // 33: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2320,7 +2397,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

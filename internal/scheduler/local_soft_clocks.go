@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -65,16 +67,41 @@ func (e *softEdges) hasLocalTimeoutPassed(now clock.Instant, id plan.EdgeID) boo
 	if now < e.localDueTimes[id] {
 		return false
 	}
-	edge, dueTime := e.plan.Edges[id], clock.Never
-	for _, instance := range slices.Concat(e.plan.Services[edge.From].Instances, e.waits[edge.From].replacements) {
-		if e.isInstanceWaiting(instance) {
-			dueTime = min(dueTime, e.joinLocalClock(now, edge, e.state.GetPlacement(instance).Machine))
-		}
-		if dueTime <= now {
+	dueTime, visitTime := clock.Never, now
+	for _, timeoutTime := range e.listLocalTimeouts(now, id) {
+		if timeoutTime <= now {
 			return true
 		}
+		dueTime, visitTime = min(dueTime, timeoutTime), visitTime.Add(localVisitInterval)
 	}
 	e.localDueTimes[id] = clock.Never
-	e.scheduleLocalCheck(now, id, dueTime)
+	e.scheduleLocalCheck(now, id, max(dueTime, visitTime))
 	return false
+}
+
+// localVisitInterval is the time between two checks of an edge, for each waiting instance. A large service has a timeout on each machine.
+const localVisitInterval = 25 * time.Microsecond
+
+// listLocalTimeouts yields the machine of each instance that waits where an edge is in force, and the end of soft_timeout there.
+func (e *softEdges) listLocalTimeouts(now clock.Instant, id plan.EdgeID) iter.Seq2[region.MachineID, clock.Instant] {
+	edge := e.plan.Edges[id]
+	return func(yield func(region.MachineID, clock.Instant) bool) {
+		for _, instance := range slices.Concat(e.plan.Services[edge.From].Instances, e.waits[edge.From].replacements) {
+			if !e.isInstanceWaiting(instance) {
+				continue
+			}
+			if machine := e.state.GetPlacement(instance).Machine; !e.state.IsWaivedOn(id, machine) && !yield(machine, e.joinLocalClock(now, edge, machine)) {
+				return
+			}
+		}
+	}
+}
+
+func (e *softEdges) listTimedOutMachines(now clock.Instant, id plan.EdgeID) (machines []region.MachineID) {
+	for machine, timeoutTime := range e.listLocalTimeouts(now, id) {
+		if timeoutTime <= now {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
 }

@@ -209,7 +209,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	}
 	s.softEdges.updateTimers(now)
 	batch.FailureResets = s.retries.resets.listDue()
-	batch.Waivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s, now: now})
+	batch.Waivers, batch.LocalWaivers = s.softEdges.listDueWaivers(now, &progressSearch{scheduler: s, now: now})
 	if now >= s.retries.getGenerationDeadline() {
 		// The wave follows in the next batch, when the reissued instances can compete for it.
 		batch.Generation = s.state.Generation() + 1

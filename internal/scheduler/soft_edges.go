@@ -133,6 +133,7 @@ func (e *softEdges) observe(now clock.Instant, changes *ledger.Changes) {
 		}
 	}
 	for _, edge := range changes.Waivers {
+		e.localDueTimes[edge] = 0 // the last check skipped the machines on which it was waived
 		e.markOutdated(e.plan.Edges[edge].From)
 	}
 	if changes.TermStarted {
@@ -243,18 +244,21 @@ func lacksOnlySoftDependencies(state *ledger.State, service region.ServiceID) bo
 
 func (e *softEdges) getDeadline() clock.Instant { return e.deadlines.GetDeadline() }
 
-func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) []ledger.Waiver {
+func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) (waivers []ledger.Waiver, localWaivers []ledger.LocalWaiver) {
 	if !e.hasUnchecked {
-		return nil
+		return nil, nil
 	}
-	var waivers []ledger.Waiver
 	for service := range e.unchecked.EachSet() {
 		if !e.waits[service].isWaiting {
 			continue
 		}
 		for _, edge := range e.plan.Services[service].Dependencies {
 			waiver := ledger.Waiver{Edge: edge, Cause: ledger.WaivedByFailure}
-			if e.hasTimeoutPassed(now, edge, progress) {
+			switch {
+			case !e.hasTimeoutPassed(now, edge, progress):
+			case e.plan.Edges[edge].MachineScope && e.state.HasRules(ledger.Version3):
+				localWaivers = append(localWaivers, ledger.LocalWaiver{Edge: edge, Machines: e.listTimedOutMachines(now, edge)})
+			default:
 				waiver.Cause = ledger.WaivedByTimeout
 			}
 			if e.state.AcceptsWaiver(waiver) {
@@ -264,7 +268,7 @@ func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) 
 	}
 	e.unchecked.ClearAll()
 	e.hasUnchecked = false
-	return waivers
+	return waivers, localWaivers
 }
 
 // hasTimeoutPassed reports whether its own deadline or the clock of an edge's target ends the dependent's wait. If that may
@@ -272,7 +276,7 @@ func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) 
 func (e *softEdges) hasTimeoutPassed(now clock.Instant, id plan.EdgeID, progress *progressSearch) bool {
 	edge := e.plan.Edges[id]
 	wait := &e.waits[edge.From]
-	if wait.deadline == clock.Never || e.state.GetWaiver(id) != ledger.NotWaived || edge.MachineScope && !e.hasLocalTimeoutPassed(now, id) {
+	if wait.deadline == clock.Never || e.state.IsWaivedEverywhere(id) || edge.MachineScope && !e.hasLocalTimeoutPassed(now, id) {
 		return false
 	}
 	if now >= wait.deadline {

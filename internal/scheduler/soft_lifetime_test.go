@@ -76,3 +76,32 @@ func TestFailoverDoesNotEndTheWaitForATimelySoftDependency(t *testing.T) {
 	}
 	l.expectStarting(startCounts{"cache": 1})
 }
+
+func TestTimeoutOnOneMachineReleasesNoOther(t *testing.T) {
+	const manifestBody = fiveMachines + `services:
+- {name: proxy, start_estimate: 1h, machines: [m1, m2]}
+- {name: app, depends_on: [{service: proxy, kind: soft, scope: machine}], soft_timeout: 30s, machines: [m1, m2]}`
+	l := newTestLeader(t, PolicyDefault, manifestBody)
+	l.advanceTime(20 * time.Second)
+	l.bootMachine(1)
+	l.advanceTime(10 * time.Second)
+	l.expectStarting(startCounts{"proxy": 2, "app": 1})
+	l.changePlan(manifestBody)
+	l.expectStarting(startCounts{"proxy": 2, "app": 1})
+	restored, err := ledger.RestoreState(l.plan, l.state.CaptureSnapshot().Encode())
+	if err != nil || !restored.IsWaivedOn(0, 0) || restored.IsWaivedOn(0, 1) {
+		t.Errorf("the snapshot does not limit the waiver to m1; error: %v", err)
+	}
+	l.advanceTime(14 * time.Second)
+	l.expectStarting(startCounts{"proxy": 2, "app": 2})
+}
+
+func TestLocalTimeoutIsRepeatedAfterItsWaiverHasEnded(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+- {name: proxy, start_estimate: 1h, machines: [m1, m2]}
+- {name: job, type: oneshot, max_starts: 1, depends_on: [{service: proxy, kind: soft, scope: machine}], soft_timeout: 10s, machines: [m1, m2]}`)
+	l.advanceTime(10 * time.Second)
+	l.expectStarting(startCounts{"proxy": 2, "job": 1})
+	l.reportStarts("job", region.PhaseCompleted)
+	l.expectStarting(startCounts{"proxy": 2, "job": 1})
+}

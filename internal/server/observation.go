@@ -6,10 +6,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 func (r *Replica) recordEntry(now clock.Instant, entry consensus.Committed, changes *ledger.Changes) {
@@ -45,9 +47,11 @@ func (r *Replica) logBatch(batch *ledger.Batch) {
 		logger.Warn("machines suspended", "machine_count", count, "first_machine", compiled.Machines[batch.Suspensions[0]].Name,
 			"ledger_index", state.Index())
 	}
-	if count := len(batch.Waivers); count > 0 {
-		edge := compiled.Edges[batch.Waivers[0].Edge]
-		logger.Warn("soft edges waived", "edge_count", count, "first_from", compiled.Services[edge.From].Name,
+	waived := slices.Concat(column.Map(batch.Waivers, func(waiver ledger.Waiver) plan.EdgeID { return waiver.Edge }),
+		column.Map(batch.LocalWaivers, func(waiver ledger.LocalWaiver) plan.EdgeID { return waiver.Edge }))
+	if len(waived) > 0 {
+		edge := compiled.Edges[waived[0]]
+		logger.Warn("soft edges waived", "edge_count", len(waived), "first_from", compiled.Services[edge.From].Name,
 			"first_to", compiled.Services[edge.To].Name, "ledger_index", state.Index())
 	}
 }

@@ -157,3 +157,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent restart ended the hold of a retired oneshot](gated-73-agent-restart-ends-hold.md)
 - [A gate never opened after a reboot in standby](gated-74-gate-waits-for-predecessor.md)
 - [A stop interrupted the child that saves a daemon's data](agent-70-stop-interrupts-final-save.md)
+- [A soft edge with machine scope was timed for the whole region](large-04-machine-scope-soft-edges.md)

@@ -2,6 +2,7 @@
 
 - **Found by:** a model testing large regions.
 - **Symptom:** A dead machine waived it for every later boot, and a chain waited once for each layer.
-- **Cause:** The timers ignored the scope.
-- **Fix:** Each machine has a clock for each target, and a boot ends the waiver. The waiver is still one record for the edge, so a timeout on one machine releases the instances that wait on others at that moment.
-- **Test:** `TestRebootedMachineWaitsForItsOwnSoftDependency`, `TestChainSharesTheClockOfALocalSoftDependency`; scripts large/04.
+- **Cause:** The timers and the waiver ignored the scope.
+- **Fix:** Each machine has a clock for each target. From entry version 3, a timeout waives the edge only on its machine, until that boots.
+- **Cost:** Entries and snapshots list the machines of such a waiver. With 40,000 waiting instances, a timeout can act up to 1 s late.
+- **Test:** `TestRebootedMachineWaitsForItsOwnSoftDependency`, `TestChainSharesTheClockOfALocalSoftDependency`, `TestTimeoutOnOneMachineReleasesNoOther`; script large/04.

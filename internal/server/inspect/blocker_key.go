@@ -267,9 +267,9 @@ func (d *Diagnosis) checkGroup(service region.ServiceID) (rejection ledger.Rejec
 	return rejection
 }
 
-// isEdgeInForce reports whether an edge still gates its dependent.
+// isEdgeInForce reports whether an edge still gates its dependent on some machine.
 func (d *Diagnosis) isEdgeInForce(id plan.EdgeID) bool {
-	return d.state.GetWaiver(id) == ledger.NotWaived
+	return !d.state.IsWaivedEverywhere(id)
 }
 
 // getOutageTarget takes a result of findOutage.

@@ -205,7 +205,7 @@ func (d *Diagnosis) listEdgeNotes(id region.ServiceID) (notes []client.Cause) {
 		}
 	}
 	for _, edge := range d.plan.Services[id].Dependencies {
-		if !d.isEdgeInForce(edge) {
+		if d.state.GetWaiver(edge) != ledger.NotWaived {
 			addNote(client.CauseWaivedEdge, d.plan.Edges[edge], func() string { return "is waived" + describeWaiver(d.state.GetWaiver(edge)) })
 		}
 	}
