@@ -32,6 +32,9 @@ func (h *planHistory) getActive() *plan.Plan { return h.versions[len(h.versions)
 func (h *planHistory) changePlan(change func(*plan.Successor)) {
 	h.versions = append(h.versions, buildSuccessor(h.t, h.getActive(), func(successor *plan.Successor) {
 		successor.NoteProcesses(func(id region.InstanceID) bool { return slices.Contains(h.running, id) })
+		earlier := slices.Clone(h.versions[:len(h.versions)-1])
+		slices.Reverse(earlier)
+		successor.NoteEarlierPlans(slices.Values(earlier))
 		change(successor)
 	}))
 }
@@ -161,4 +164,58 @@ func TestOnlyStatelessInstanceKeepsItsDirectory(t *testing.T) {
 	h.expectDirectories("m1-5-0")
 	h.applyManifests("m1:7 m2:7")
 	h.expectDirectories("m1-7-0 m2-7-0")
+}
+
+func TestMoveTakesNoDirectoryOfARemovedSibling(t *testing.T) {
+	h := planHistory{t: t}
+	h.applyManifests("m1:5 m2:5", "m1:5")
+	h.moveInstance(0, "m2:5")
+	h.expectDirectories("m2-5-1")
+}
+
+func TestOnlyInstanceReturnsToThePlacementOfAnEarlierManifest(t *testing.T) {
+	h := planHistory{t: t}
+	h.applyManifests("m1:5", "m2:5", "m3:5")
+	h.moveInstance(0, "m1:5")
+	h.expectDirectories("m1-5-0")
+}
+
+func TestRowOfAnEarlierReleaseReturnsOnlyToItsInstance(t *testing.T) {
+	for index, expected := range []string{"m1-5-0 m2-5-0", "m0-5-0 m1-5-1"} {
+		h := planHistory{t: t}
+		h.applyManifests("m1:5 m2:5")
+		for _, destination := range []string{"m3:5", "m0:5"} {
+			h.moveInstance(0, destination)
+			h.applyManifests(destination + " m2:5")
+		}
+		plan.ClearLaterRows(h.getActive())
+		h.moveInstance(index, "m1:5")
+		h.expectDirectories(expected)
+	}
+}
+
+func TestRollbackRestoresADirectoryWhoseRowWasReused(t *testing.T) {
+	h := planHistory{t: t}
+	h.applyManifests("m1:5", "m1:6")
+	for _, placements := range []string{"m2:6", "m3:6 m3:7", "m0:6 m0:7 m0:8"} {
+		h.changePlan(func(s *plan.Successor) {
+			s.ReclaimRows(1, func(region.InstanceID) bool { return true })
+			s.Declare(h.compileManifest(placements), true)
+		})
+	}
+	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[1]) })
+	h.expectDirectories("m1-5-0")
+}
+
+func TestRowThatAMovedInstanceLeftIsNotReused(t *testing.T) {
+	h := planHistory{t: t}
+	h.applyManifests("m1:5 m2:5")
+	h.moveInstance(0, "m3:5")
+	h.applyManifests("m3:5 m2:5")
+	h.changePlan(func(s *plan.Successor) {
+		s.ReclaimRows(1, func(region.InstanceID) bool { return true })
+		s.Declare(h.compileManifest("m3:5 m2:5 m0:5"), true)
+	})
+	h.moveInstance(1, "m1:5")
+	h.expectDirectories("m3-5-0 m1-5-1 m0-5-0")
 }

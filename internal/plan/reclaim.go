@@ -185,6 +185,9 @@ func (s *Successor) markFreeRows() []bool {
 	for _, move := range slices.Concat(s.active.Moves, s.next.Moves) {
 		keepRows(move.Origin, move.Destination)
 	}
+	for id := range s.active.laterRows {
+		isFree[id] = isFree[id] && !s.guardsDirectory(id)
+	}
 	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other permanently.
 	var owners []region.InstanceID
 	for heir, owner := range s.active.directoryOwners {

@@ -25,12 +25,15 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 		}
 	}
 	convertIDs()
-	allocator, isOrigin := s.newRowAllocator(), map[region.InstanceID]bool{}
+	allocator, isNeeded := s.newRowAllocator(), map[region.InstanceID]bool{}
 	for _, move := range earlier.Moves {
-		isOrigin[move.Origin] = true
+		isNeeded[move.Origin] = true
+	}
+	for heir, owner := range earlier.directoryOwners { // the row of the owner names the directory
+		isNeeded[owner] = isNeeded[owner] || earlier.IsDeclared(heir) && !s.active.IsDeclared(ids[heir])
 	}
 	for id, row := range earlier.Instances {
-		if ids[id] == noInstance && (!row.IsRemoved || isOrigin[region.InstanceID(id)]) {
+		if ids[id] == noInstance && (!row.IsRemoved || isNeeded[region.InstanceID(id)]) {
 			ids[id] = allocator.allocateRow(mapping.services[row.Service], mapping.machines[row.Machine], row.Port)
 		}
 	}

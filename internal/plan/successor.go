@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/parallel"
@@ -22,6 +23,8 @@ type Successor struct {
 	hasProcess           func(region.InstanceID) bool            // takes a row of active
 	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
 	ambiguousPortChanges []Move
+	earlierPlans         iter.Seq[*Plan]                         // may be nil
+	earlierLaterRows     map[region.InstanceID]region.InstanceID // nil until a move needs it
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.

@@ -158,3 +158,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A gate never opened after a reboot in standby](gated-74-gate-waits-for-predecessor.md)
 - [A stop interrupted the child that saves a daemon's data](agent-70-stop-interrupts-final-save.md)
 - [A soft edge with machine scope was timed for the whole region](large-04-machine-scope-soft-edges.md)
+- [A move gave an instance a sibling's data directory](plans-70-move-takes-sibling-directory.md)
+- [A reused row lost the record of its data directory](plans-71-row-reuse-loses-directory.md)

@@ -137,6 +137,7 @@ func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *
 	})
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
 	b.successor.NoteProcesses(base.State.BuildProcessFilter())
+	b.successor.NoteEarlierPlans(b.listEarlierPlans)
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
 	b.successor.ReclaimDomains(base.State.IsDomainUnused)
 	return b, err
@@ -215,20 +216,31 @@ func convertLaunches(source *datadir.PlanFiles, ids []region.ServiceID) datadir.
 	return launches
 }
 
-func (b *builder) restoreVersion(version plan.Version) error {
-	var earlier *datadir.PlanFiles
+// listEarlierPlans yields the retained predecessors of the active plan, newest first, and decodes one at a time.
+func (b *builder) listEarlierPlans(yield func(*plan.Plan) bool) {
+	for version := b.Active.Plan.Revision.Version() - 1; version > 0; version-- {
+		if earlier, err := b.loadVersion(version); err != nil || !yield(earlier.Plan) {
+			return
+		}
+	}
+}
+
+func (b *builder) loadVersion(version plan.Version) (*datadir.PlanFiles, error) {
 	if version == (plan.Revision{}).Version() {
-		earlier = b.LoadInitial()
-	} else {
-		versions := b.State.ListPlanVersions()
-		i := slices.IndexFunc(versions, func(stored ledger.PlanVersion) bool { return stored.Revision.Version() == version })
-		if i < 0 || versions[i].Bundle == nil {
-			return fmt.Errorf("plan version %d is not retained; lumen plans lists those that are", version)
-		}
-		var err error
-		if earlier, err = datadir.DecodeBundle(versions[i].Bundle); err != nil {
-			return err
-		}
+		return b.LoadInitial(), nil
+	}
+	versions := b.State.ListPlanVersions()
+	i := slices.IndexFunc(versions, func(stored ledger.PlanVersion) bool { return stored.Revision.Version() == version })
+	if i < 0 || versions[i].Bundle == nil {
+		return nil, fmt.Errorf("plan version %d is not retained; lumen plans lists those that are", version)
+	}
+	return datadir.DecodeBundle(versions[i].Bundle)
+}
+
+func (b *builder) restoreVersion(version plan.Version) error {
+	earlier, err := b.loadVersion(version)
+	if err != nil {
+		return err
 	}
 	b.event.Action, b.event.Target = ActionRollback, fmt.Sprint("version ", version)
 	b.launches = convertLaunches(earlier, b.successor.Restore(earlier.Plan))
