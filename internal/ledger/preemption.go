@@ -23,7 +23,7 @@ type Preemption struct {
 	// clock, so it is taken on trust that their present start has had its time.
 	AllowsRepeat bool
 	// IsAnticipated means that Beneficiary may fit now, but that the victims fill its service's share, or leave no order of
-	// the remaining starts once they run. Only the leader knows either, so the ledger requires only that Beneficiary is idle.
+	// the remaining starts once they run. Only the leader knows either, so the ledger requires only MayAnticipate.
 	IsAnticipated bool
 }
 
@@ -135,8 +135,12 @@ func (s *State) awaitsOnlyCapacity(id region.InstanceID) bool {
 	return reason.IsCapacity() || reason == ReasonNone && s.CountMissingMembers(service) > 0
 }
 
-func (s *State) isAnticipatedFor(preemption Preemption) bool {
-	return preemption.IsAnticipated && !preemption.Beneficiary.IsReplacement() && s.GetInstance(preemption.Beneficiary).Phase == region.PhaseIdle
+// MayAnticipate reports whether an instance may be the Beneficiary of a Preemption with IsAnticipated.
+func (s *State) MayAnticipate(id region.InstanceID) bool {
+	if id.IsReplacement() || s.instances[id].Phase != region.PhaseIdle {
+		return false
+	}
+	return !s.HasRules(Version3) || !s.instances[id].HasGrantHold() && s.checkMode(s.plan.GetService(id)).Reason == ReasonNone
 }
 
 // IsCapacity reports whether the reason is a budget or a start limit.
@@ -150,7 +154,7 @@ func (s *State) applyPreemptions(preemptions []Preemption) {
 	}
 	blockages := s.NewBlockageCache()
 	for _, preemption := range preemptions {
-		if !s.awaitsOnlyCapacity(preemption.Beneficiary) && !s.isAnticipatedFor(preemption) {
+		if !s.awaitsOnlyCapacity(preemption.Beneficiary) && (!preemption.IsAnticipated || !s.MayAnticipate(preemption.Beneficiary)) {
 			continue
 		}
 		firstIndex := len(s.changes.Preempted)

@@ -147,7 +147,7 @@ func (s *State) accountReplacement(id region.InstanceID, sign int32) {
 	if placement.IsRemoved {
 		return
 	}
-	s.touchService(placement.Service).add(Instance{Phase: record.Phase}, status, sign)
+	s.touchService(placement.Service).add(Instance{Phase: record.Phase}, 0, status, sign)
 	if record.Phase.IsReady() {
 		s.ready.CountReplacement(plan.Replacement{ID: id, Machine: record.machine}, status.IsConfirmed(), sign)
 	}

@@ -136,7 +136,7 @@ func (s *State) IsMachineStopped(machine region.MachineID) bool {
 	return s.machines[machine].stopIndex != 0
 }
 
-// HasFreeSlot does not count a replacement that keeps failing, between its attempts, so that a service which is
+// HasFreeSlot does not count a replacement with HasFailed, between its attempts, so that a service which is
 // broken everywhere takes no slot from one that works.
 func (s *State) HasFreeSlot(machine region.MachineID) bool {
 	return s.countUsedSlots(s.ListHostedReplacements(machine)) < s.plan.Machines[machine].SpareSlots
@@ -144,7 +144,7 @@ func (s *State) HasFreeSlot(machine region.MachineID) bool {
 
 func (s *State) countUsedSlots(hosted []region.InstanceID) (usedCount int) {
 	for _, id := range hosted {
-		if record := s.replacements[id]; record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !record.IsFailing() {
+		if record := s.replacements[id]; record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !s.HasFailed(id) {
 			usedCount++
 		}
 	}
@@ -207,7 +207,7 @@ func (s *State) IsAdmissible(id region.InstanceID) bool {
 func (s *State) hasSlot(id region.InstanceID) bool {
 	record := s.replacements[id]
 	rivals := slices.DeleteFunc(slices.Clone(s.ListHostedReplacements(record.machine)), func(other region.InstanceID) bool {
-		return !record.IsFailing() && !s.hasOpenGrant(other)
+		return !s.HasFailed(id) && !s.hasOpenGrant(other)
 	})
 	return s.countUsedSlots(rivals) < s.plan.Machines[record.machine].SpareSlots
 }
@@ -236,10 +236,10 @@ func (s *State) ListControlledReplacements(control *Control) (ids []region.Insta
 	})
 }
 
-// CountWorkingReplacements returns the replacements of a service that are on confirmed machines, and do not keep failing.
+// CountWorkingReplacements returns the replacements of a service that are on confirmed machines, and have not failed.
 func (s *State) CountWorkingReplacements(service region.ServiceID) (count int) {
 	for _, id := range s.ListServiceReplacements(service) {
-		if record := s.replacements[id]; !record.IsFailing() && s.machines[record.machine].Status.IsConfirmed() {
+		if record := s.replacements[id]; !s.HasFailed(id) && s.machines[record.machine].Status.IsConfirmed() {
 			count++
 		}
 	}

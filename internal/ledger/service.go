@@ -1,6 +1,9 @@
 package ledger
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
+)
 
 // failureThreshold is the number of failed attempts in a row that count against a service.
 const failureThreshold = 3
@@ -10,6 +13,17 @@ func (i Instance) IsFailing() bool { return i.IsInCrashLoop() && !i.Phase.IsPast
 
 // IsInCrashLoop is like IsFailing, but stays true during a readiness that has yet to prove stable.
 func (i Instance) IsInCrashLoop() bool { return i.Failures >= failureThreshold }
+
+// HasFailed reports whether an instance or a replacement keeps failing, or has used its max_attempts.
+func (s *State) HasFailed(id region.InstanceID) bool {
+	record := s.GetInstance(id)
+	return record.IsFailing() || s.HasRules(Version3) && record.IsExhausted(s.plan.GetService(id.Original()).MaxAttempts)
+}
+
+// IsExhausted reports whether the last of maxAttempts has failed. A maxAttempts of 0 is no limit.
+func (i Instance) IsExhausted(maxAttempts int) bool {
+	return i.Phase == region.PhaseIdle && isSaturated(int32(i.Failures), maxAttempts)
+}
 
 // ServiceCounts counts the instances of one service.
 type ServiceCounts struct {
@@ -22,6 +36,7 @@ type ServiceCounts struct {
 	AwaitingStop int32 // held open grants that wait for their dependents to exit
 
 	silentFailing     int32 // the part of Failing on machines that are not confirmed
+	exhaustedCount    int32 // instances on confirmed machines that have used a max_attempts below failureThreshold
 	HeldAfterDowntime int32 // declared instances with HoldDowntime
 }
 
@@ -36,21 +51,26 @@ type serviceState struct {
 	touched bool
 }
 
-// IsServiceFailed reports whether repeatedly failing instances leave a service short of min_ready.
+// ListLocalEdges returns the dependencies of a service that have machine scope.
+func (s *State) ListLocalEdges(id region.ServiceID) []plan.EdgeID { return s.localEdges[id] }
+
+// IsServiceFailed reports whether instances with HasFailed leave a service short of min_ready.
 func (s *State) IsServiceFailed(id region.ServiceID) bool {
 	service, failing := &s.plan.Services[id], int(s.services[id].Failing)
 	if s.HasRules(Version3) { // a silent machine may have rebooted, which resets its counts
-		failing -= int(s.services[id].silentFailing)
+		failing += int(s.services[id].exhaustedCount - s.services[id].silentFailing)
 	}
 	return failing > 0 && len(service.Instances)-failing+s.CountWorkingReplacements(id) < s.GetMinReady(id)
 }
 
-func (c *ServiceCounts) add(instance Instance, status MachineStatus, sign int32) {
+func (c *ServiceCounts) add(instance Instance, maxAttempts int, status MachineStatus, sign int32) {
 	if instance.IsFailing() {
 		c.Failing += sign
 		if !status.IsConfirmed() {
 			c.silentFailing += sign
 		}
+	} else if status.IsConfirmed() && instance.IsExhausted(maxAttempts) {
+		c.exhaustedCount += sign
 	}
 	if status.IsConfirmed() && instance.Phase.IsOpen() {
 		c.Open += sign

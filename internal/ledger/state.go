@@ -252,7 +252,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 			s.accountCarriedGrant(placement.Machine, id, sign)
 		}
 		if !placement.IsRemoved {
-			s.touchService(placement.Service).add(instance, machine.Status, sign)
+			s.touchService(placement.Service).add(instance, s.plan.Services[placement.Service].MaxAttempts, machine.Status, sign)
 		}
 	}
 }

@@ -43,6 +43,8 @@ func (s *State) HasCause(waiver Waiver) bool {
 		return target.failed
 	case edge.MachineScope:
 		return waiver.Cause != NotWaived && !target.allReady
+	case s.HasRules(Version3): // as in CheckGate
+		return waiver.Cause != NotWaived && !target.heardReady
 	default:
 		return waiver.Cause != NotWaived && !target.ready
 	}

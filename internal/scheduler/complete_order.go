@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -14,52 +16,65 @@ type domainShare struct {
 	instanceCount int
 }
 
-// findCompleteOrder returns an order of whole services in which every instance fits capacities, or nil if there is none.
+// findCompleteOrder returns an order of whole services that fits capacities, if there is one. It ignores the domains that no order fits.
 // It fills the order from its end, with any service whose surge fits beside all that remain and whose hard dependents
 // are placed. Each choice only adds headroom for the others, so none can be wrong. Ties keep the order of preferred.
-func findCompleteOrder(compiled *plan.Plan, capacities map[region.DomainID]region.Milliwatts, preferred []region.ServiceID) []region.ServiceID {
-	headrooms := maps.Clone(capacities)
-	shares, dependentCounts := make([][]domainShare, len(compiled.Services)), make([]int, len(compiled.Services))
-	addService := func(id region.ServiceID, sign int) (fits bool) {
+func findCompleteOrder(compiled *plan.Plan, capacities map[region.DomainID]region.Milliwatts, shares [][]domainShare, preferred []region.ServiceID) []region.ServiceID {
+	headrooms, dependentCounts := maps.Clone(capacities), make([]int, len(compiled.Services))
+	addService := func(id region.ServiceID, sign int) {
 		service := &compiled.Services[id]
-		fits = true
 		for _, share := range shares[id] {
 			headrooms[share.domain] -= service.GetSteadyWatts() * region.Milliwatts(sign*share.instanceCount)
-			fits = fits && headrooms[share.domain] >= 0
 		}
 		for _, edgeID := range service.Dependencies {
 			if edge := compiled.Edges[edgeID]; !edge.Soft {
 				dependentCounts[edge.To] += sign
 			}
 		}
-		return fits
 	}
 	for _, id := range preferred {
-		shares[id] = listDomainShares(compiled, id, capacities)
-		fits := addService(id, +1)
-		if !fits {
-			return nil
-		}
+		addService(id, +1)
+	}
+	fitsHeadroom := func(id region.ServiceID, share domainShare) bool {
+		service := &compiled.Services[id]
+		return getSurgeWatts(service)*region.Milliwatts(min(share.instanceCount, service.GetGroupSize())) <= headrooms[share.domain]
 	}
 
+	var isIgnored bitset.BitSet // by domain
 	remaining, order := slices.Clone(preferred), make([]region.ServiceID, 0, len(preferred))
 	slices.Reverse(remaining)
 	for len(remaining) > 0 {
-		var refused []region.ServiceID
+		// No order fits a domain in which none of the remaining services can be the last.
+		var hasLast bitset.BitSet
 		for _, id := range remaining {
-			service := &compiled.Services[id]
-			exceedsHeadroom := func(share domainShare) bool {
-				return getSurgeWatts(service)*region.Milliwatts(min(share.instanceCount, service.GetGroupSize())) > headrooms[share.domain]
+			for _, share := range shares[id] {
+				if fitsHeadroom(id, share) {
+					hasLast.Set(uint(share.domain))
+				}
 			}
-			if dependentCounts[id] > 0 || slices.ContainsFunc(shares[id], exceedsHeadroom) {
+		}
+		for domain := range headrooms {
+			if !hasLast.Test(uint(domain)) {
+				isIgnored.Set(uint(domain))
+			}
+		}
+		var refused []region.ServiceID
+		var blockingDomains []region.DomainID
+		for _, id := range remaining {
+			if dependentCounts[id] > 0 {
 				refused = append(refused, id)
+				continue
+			}
+			index := slices.IndexFunc(shares[id], func(share domainShare) bool { return !isIgnored.Test(uint(share.domain)) && !fitsHeadroom(id, share) })
+			if index >= 0 {
+				refused, blockingDomains = append(refused, id), append(blockingDomains, shares[id][index].domain)
 				continue
 			}
 			addService(id, -1)
 			order = append(order, id)
 		}
-		if len(refused) == len(remaining) {
-			return nil
+		if len(refused) == len(remaining) { // the hard edges, or several domains together, admit no order
+			isIgnored.Set(uint(blockingDomains[0]))
 		}
 		remaining = refused
 	}
@@ -67,16 +82,27 @@ func findCompleteOrder(compiled *plan.Plan, capacities map[region.DomainID]regio
 	return order
 }
 
-func listDomainShares(compiled *plan.Plan, id region.ServiceID, capacities map[region.DomainID]region.Milliwatts) (shares []domainShare) {
-	counts := map[region.DomainID]int{}
-	for _, instance := range compiled.Services[id].Instances {
-		for _, domain := range compiled.GetDomainPath(compiled.Instances[instance].Machine) {
-			counts[domain]++
+// listDomainShares returns, by service, the instances that have yet to start and are expected to.
+func listDomainShares(compiled *plan.Plan, present *outlook, capacities map[region.DomainID]region.Milliwatts) [][]domainShare {
+	shares, counts := make([][]domainShare, len(compiled.Services)), make([]int, len(compiled.Domains))
+	for _, id := range compiled.Order {
+		var touched []region.DomainID
+		for _, instance := range compiled.Services[id].Instances {
+			machine := compiled.Instances[instance].Machine
+			if present.hasPower(instance) || present.hasYielded(machine) || present.getProspect(instance) != startExpected {
+				continue
+			}
+			for _, domain := range compiled.GetDomainPath(machine) {
+				if counts[domain]++; counts[domain] == 1 {
+					touched = append(touched, domain)
+				}
+			}
 		}
-	}
-	for domain, count := range counts {
-		if _, isTight := capacities[domain]; isTight {
-			shares = append(shares, domainShare{domain, count})
+		for _, domain := range touched {
+			if _, isTight := capacities[domain]; isTight {
+				shares[id] = append(shares[id], domainShare{domain, counts[domain]})
+			}
+			counts[domain] = 0
 		}
 	}
 	return shares

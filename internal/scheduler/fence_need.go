@@ -53,7 +53,7 @@ func (s *reservationState) lacksInstances(service region.ServiceID) bool {
 		}
 	}
 	for _, id := range s.plan.Services[service].Instances {
-		if !s.silence.isLost(s.plan.Instances[id].Machine) && !s.instances[id].isFailing && !s.instances[id].isOverdue {
+		if !s.silence.isLost(s.plan.Instances[id].Machine) && !s.state.HasFailed(id) && !s.instances[id].isOverdue {
 			count++
 		}
 	}

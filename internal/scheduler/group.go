@@ -6,6 +6,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // blockedGroup is a group that lacks the capacity for count of its members.
@@ -80,6 +81,7 @@ func (s *Scheduler) holdForGroup(group blockedGroup) {
 	isComplete := s.holdMembers(group, s.shares.fitsAfterTimelyStarts)
 	if !isComplete {
 		s.rollBack(start)
+		s.addOverdueGroup(group)
 	}
 }
 
@@ -114,7 +116,7 @@ func (s *Scheduler) applyPendingHolds() {
 func (s *reservationState) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !s.hasLostRoom(id) &&
-		!s.services[id].exceedsMachineLimits && !s.isAboveServiceLimits(id, len(service.Instances))
+		!s.services[id].exceedsMachineLimits && !isAboveServiceLimits(s.state, id, len(service.Instances))
 }
 
 // hasLostRoom reports whether the remaining members can no longer start at once beside what has begun to run
@@ -144,25 +146,32 @@ func (s *reservationState) hasLostRoom(id region.ServiceID) bool {
 }
 
 // isAboveServiceLimits reports whether a service can never have startCount instances starting at once.
-func (s *trackedState) isAboveServiceLimits(id region.ServiceID, startCount int) bool {
+func isAboveServiceLimits(state *ledger.State, id region.ServiceID, startCount int) bool {
 	isExceeded := func(limit int) bool { return limit > 0 && limit < startCount }
-	return isExceeded(s.plan.Services[id].MaxStarts) || slices.ContainsFunc(s.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
-		return isExceeded(s.plan.Services[dependency].MaxDependentStarts)
+	return isExceeded(state.Plan().Services[id].MaxStarts) || slices.ContainsFunc(state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
+		return isExceeded(state.Plan().Services[dependency].MaxDependentStarts)
 	})
 }
 
 // exceedsMachineLimits reports whether the machines' max_starts admit fewer than min_ready members at
 // once. Such a group can have a starting member from an earlier plan, and its holds would never end.
 func (s *trackedState) exceedsMachineLimits(id region.ServiceID) bool {
-	service, startCounts, admittedCount := &s.plan.Services[id], map[region.MachineID]int{}, 0
-	for _, member := range service.Instances {
-		machine := s.plan.Instances[member].Machine
-		if limit := s.plan.Machines[machine].MaxStarts; limit == 0 || startCounts[machine] < limit {
+	service := &s.plan.Services[id]
+	admittedCount := countAdmittedStarts(s.plan, service.Instances)
+	return admittedCount < service.MinReady
+}
+
+// countAdmittedStarts returns how many of instances the max_starts of their machines admit at once.
+func countAdmittedStarts(compiled *plan.Plan, instances []region.InstanceID) (admittedCount int) {
+	startCounts := map[region.MachineID]int{}
+	for _, id := range instances {
+		machine := compiled.Instances[id].Machine
+		if limit := compiled.Machines[machine].MaxStarts; limit == 0 || startCounts[machine] < limit {
 			startCounts[machine]++
 			admittedCount++
 		}
 	}
-	return admittedCount < service.MinReady
+	return admittedCount
 }
 
 // continueGroups serves the partly started groups ahead of all ranks. Their members hold capacity

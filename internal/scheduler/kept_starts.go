@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 )
@@ -33,21 +34,27 @@ func newKeptStarts(s *Scheduler, isCritical []bool) keptStarts {
 }
 
 // takesKeptStart reports whether an instance would take the start that its machine keeps free. A machine
-// with an overdue start keeps none, so the instance waits only for starts that are on time.
+// with an overdue or failing start keeps none, so the instance waits only for starts that are on time.
 func (s *Scheduler) takesKeptStart(id region.InstanceID) bool {
 	placement, kept := s.plan.Instances[id], &s.keptStarts
 	if kept.instances == nil || len(kept.instances[placement.Machine]) == 0 || kept.isCritical[placement.Service] ||
-		s.state.CountMachineStarts(placement.Machine) != s.plan.Machines[placement.Machine].MaxStarts-1 || s.shares.hasStuckStart(placement.Machine) {
+		s.state.CountMachineStarts(placement.Machine) != s.plan.Machines[placement.Machine].MaxStarts-1 || s.hasUntimelyStart(s.wave.time, placement.Machine) {
 		return false
 	}
 	return slices.ContainsFunc(kept.instances[placement.Machine], func(critical region.InstanceID) bool {
-		return s.instances[critical].isIdle() && !s.IsLeftOut(critical) && !s.state.ReadySet().IsServiceReady(s.plan.Instances[critical].Service)
+		tracked := &s.instances[critical]
+		return tracked.isIdle() && tracked.failures == 0 && tracked.prospect == startExpected && !s.IsLeftOut(critical) &&
+			!s.state.ReadySet().IsServiceReady(s.plan.Instances[critical].Service)
 	})
 }
 
-// hasStuckStart includes the holds of groups.
-func (s *shares) hasStuckStart(machine region.MachineID) bool {
-	return s.stuck[len(s.plan.Domains)+len(s.plan.Services)+int(machine)] > 0
+// hasUntimelyStart includes replacements, and the holds of groups.
+func (s *Scheduler) hasUntimelyStart(now clock.Instant, machine region.MachineID) bool {
+	return s.shares.stuck[len(s.plan.Domains)+len(s.plan.Services)+int(machine)] > 0 || s.failingStartCounts[machine] > 0 ||
+		slices.ContainsFunc(s.state.ListHostedReplacements(machine), func(id region.InstanceID) bool {
+			current := s.getCondition(now, id)
+			return current.phase == region.PhaseStarting && !current.isTimely()
+		})
 }
 
 // starvesNeighbor reports whether a crash loop would take its machine's last start from an instance that waits

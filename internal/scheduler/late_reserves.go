@@ -46,7 +46,8 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 		for _, instance := range service.Instances {
 			machine := b.plan.Instances[instance].Machine
 			// Without mayNeedLive the selection has all that is live and fits, and otherwise only what runs.
-			isCandidate := b.outlook.hasYielded(machine) == isLost && (isLost || mayNeedLive) && !b.outlook.hasPower(instance) && !b.included.Test(uint(instance))
+			isCandidate := b.outlook.hasYielded(machine) == isLost && (isLost || mayNeedLive) && !b.outlook.hasPower(instance) && !b.included.Test(uint(instance)) &&
+				b.outlook.getProspect(instance) != startImpossible
 			record := b.state.GetMachine(machine)
 			isReserved := missingCount > 0 && isCandidate && (!record.IsFenced || record.MayBeLate) && b.tryReserve(id, instance, &reserved)
 			if isReserved {
@@ -64,7 +65,7 @@ func (b *sequenceBuilder) reserveLateNeed(id region.ServiceID) {
 		for _, domain := range b.plan.GetDomainPath(b.plan.Instances[instance].Machine) {
 			if tight := b.domains[domain]; tight != nil {
 				surge := &tight.late.surgeByPriority[service.EffectivePriority]
-				*surge = max(*surge, b.getLateSurge(instance, domain))
+				*surge = max(*surge, min(b.getLateSurge(instance, domain), b.getLateRoom(id, domain)))
 				tight.late.surge = max(tight.late.surge, *surge)
 			}
 		}
@@ -87,15 +88,37 @@ func (b *sequenceBuilder) tryReserve(owner region.ServiceID, id region.InstanceI
 			return false
 		}
 	}
+	released := b.sumReleasedWatts(id)
 	for _, domain := range b.plan.GetDomainPath(machine) {
-		selected := b.counts[domain].getAddedCount() * b.plan.Services[owner].GetSteadyWatts()
-		if tight := b.domains[domain]; tight != nil && selected+tight.late.steady+b.getLateSteady(id)+max(tight.late.getSurge(b.plan.Services[owner].EffectivePriority), b.getLateSurge(id, domain)) > tight.spare {
+		if tight := b.domains[domain]; tight != nil &&
+			b.getLateSteady(id)+max(tight.late.getSurge(b.plan.Services[owner].EffectivePriority), b.getLateSurge(id, domain)-released) > b.getLateRoom(owner, domain) {
 			return false
 		}
 	}
 	b.addReserve(owner, id, +1)
 	*reserved = append(*reserved, id)
 	return true
+}
+
+// getLateRoom returns what a tight domain has left beside the selection of owner and the steady draw of the reserves.
+func (b *sequenceBuilder) getLateRoom(owner region.ServiceID, domain region.DomainID) region.Milliwatts {
+	return b.domains[domain].spare - b.domains[domain].late.steady - b.counts[domain].getAddedCount()*b.plan.Services[owner].GetSteadyWatts()
+}
+
+// sumReleasedWatts returns what the reboot of an instance's lost machine frees for its surge, beyond the steady draw of the reserves.
+func (b *sequenceBuilder) sumReleasedWatts(id region.InstanceID) (watts region.Milliwatts) {
+	machine := b.plan.Instances[id].Machine
+	if !b.outlook.hasYielded(machine) {
+		return 0
+	}
+	for _, other := range b.plan.Machines[machine].Instances {
+		draw := b.state.GetInstanceDraw(other) + b.state.GetPreparationDraw(other)
+		if other == id || b.isReserved.Test(uint(other)) {
+			draw = max(0, draw-b.plan.GetService(other).GetSteadyWatts())
+		}
+		watts += draw
+	}
+	return watts
 }
 
 func (b *sequenceBuilder) addReserve(owner region.ServiceID, id region.InstanceID, sign region.Milliwatts) {

@@ -20,7 +20,7 @@ const (
 // judgeLoss applies the replace policy of a service to one of its instances or replacements.
 func (s *reservationState) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
 	declared := &s.plan.Services[service]
-	isExhausted := declared.MaxAttempts > 0 && int(record.Failures) >= declared.MaxAttempts && !record.Phase.IsOpen()
+	isExhausted := record.IsExhausted(declared.MaxAttempts)
 	switch {
 	case declared.GetLossPolicy() == manifest.ReplaceNever || record.IsHeld():
 		return notLost

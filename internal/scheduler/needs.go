@@ -183,7 +183,7 @@ const maxRestartRounds = 8
 // computeConcurrency returns how many candidates of a need must fit at once, groups apart.
 func (g *needGraph) computeConcurrency(n *need) int {
 	count := min((n.missingCount+maxRestartRounds-1)/maxRestartRounds, len(n.candidates))
-	for count > 1 && g.isAboveServiceLimits(n.service, count) {
+	for count > 1 && isAboveServiceLimits(g.state, n.service, count) {
 		count--
 	}
 	if n.isGroup || n.scope == sequenceScope {

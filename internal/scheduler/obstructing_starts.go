@@ -46,7 +46,7 @@ func (s *Scheduler) listAnticipatedPreemptions(now clock.Instant) []ledger.Preem
 			preemption.AllowsRepeat = preemption.AllowsRepeat || record.WasPreempted()
 		}
 	}
-	idle := slices.DeleteFunc(slices.Clone(o.instances), func(id region.InstanceID) bool { return s.instances[id].phase != region.PhaseIdle })
+	idle := slices.DeleteFunc(slices.Clone(o.instances), func(id region.InstanceID) bool { return !s.state.MayAnticipate(id) })
 	if len(preemption.Victims) == 0 || len(idle) == 0 {
 		return nil
 	}

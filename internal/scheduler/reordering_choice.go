@@ -14,13 +14,18 @@ func (s *reservationState) updateReordering() {
 	if !r.isOutdated {
 		return
 	}
-	r.isOutdated, r.reordering, r.survivorOrder = false, nil, nil
+	r.isOutdated, r.reordering, r.survivorOrder, r.restartOrder = false, nil, nil, nil
 	if !r.isBinding() || r.unfinishedCount > maxReorderedCount {
 		return
 	}
 	fitsSequence := r.fitsInSequence(func(u *unit) int32 { return u.silentCount })
 	if !fitsSequence {
 		r.reordering = s.findReordering()
+	}
+	if r.reordering != nil && r.isSilent.Any() {
+		if found := s.newReordering(func(region.InstanceID) bool { return false }); found.canFinish(s.getStarted(found)) {
+			r.restartOrder = found
+		}
 	}
 	maySurvive := func(id region.InstanceID) bool {
 		return s.instances[id].phase != region.PhaseIdle && !s.instances[id].isConfirmed

@@ -99,9 +99,6 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		s.unparkOriginals(id)
 	}
 	s.observeStability(now, id, record, exists && record.Phase.IsReady() && s.state.ReadySet().IsConfirmed(s.state.GetPlacement(id).Machine))
-	if wasTracked && !tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
-		s.unparkMachine(tracked.machine) // a proposed grant took one of max_starts, and the ledger may have rejected it
-	}
 	if wasTracked {
 		r.blockages.observeMachine(tracked.machine, true)
 	}
@@ -187,6 +184,10 @@ func (s *Scheduler) decideReplacements(now clock.Instant) {
 		r.outdated.Set(uint(service))
 		for _, id := range s.state.ListServiceReplacements(service) {
 			r.blockages.observeMachine(r.tracked[id].machine, true) // it may have become overdue
+			if r.tracked[id].isOverdue(now) {
+				s.unparkMachine(r.tracked[id].machine)
+				s.needsPass = true
+			}
 		}
 	}
 	s.refreshBlockages(now)

@@ -32,6 +32,23 @@ func (s *reservationState) requestRebuild(now clock.Instant) {
 	s.rebuildTime = min(s.rebuildTime, max(now, s.nextRebuildTime))
 }
 
+// observeOutlook has the sequence rebuilt if a change of an instance contradicts what it rests on.
+func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceID) {
+	r, tracked, judged := s.reservations, &s.instances[id], judgeRecord(s.state, id)
+	isJudgedAnew := judged != tracked.prospect
+	tracked.prospect = judged
+	switch isIdle := tracked.phase == region.PhaseIdle; {
+	case !r.isBinding():
+	case isJudgedAnew:
+		s.yield.isNew = true // a replacement may yet serve its dependents
+		s.requestRebuild(now)
+	case isIdle && r.outlook.hasPower(id) && (r.isShort || r.cold.isShort || r.outlook.hasUnexpected),
+		isIdle && !s.IsLeftOut(id) && s.mayExceedStartLimits(s.plan.Instances[id].Service),
+		!isIdle && tracked.isConfirmed && judged == startExpected && s.IsLeftOut(id):
+		s.requestRebuild(now)
+	}
+}
+
 // listBudgets returns, by domain, what the budget leaves for instances.
 func listBudgets(state *ledger.State) []region.Milliwatts {
 	budgets := make([]region.Milliwatts, len(state.Plan().Domains))
@@ -75,8 +92,11 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 	if s.yield.strandedSurges == nil {
 		s.yield.strandedSurges = sumStrandedSurges(s.state, s.yield.machines)
 	}
-	previous := s.reservations
-	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield, s.chooseKeptSteps()), clock.Never, true
+	previous, known := s.reservations, knownOrders{keptSteps: s.chooseKeptSteps()}
+	if previous.isBinding() && !s.hasNewBudgets {
+		known.cold = previous.cold
+	}
+	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield, known), clock.Never, true
 	s.yieldedCount, s.hasNewBudgets = s.yield.machines.Count(), false
 	s.placeAfterYield(now)
 	if !previous.isBinding() && !s.reservations.isBinding() {

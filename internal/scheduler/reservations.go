@@ -53,6 +53,7 @@ type reservations struct {
 	unfinishedCount int
 	reordering      *reordering         // nil while the sequence is in force
 	survivorOrder   *reordering         // must also permit each start, in case an outage was a partition for the machines that have not returned
+	restartOrder    *reordering         // must also permit each start, in case the silent machines have lost power
 	trialMembers    []region.InstanceID // they count as started while holdMembers judges the rest of their group
 	isOutdated      bool                // the reordering is
 }
@@ -104,14 +105,14 @@ func newReservations(state *ledger.State, yielded yield) *reservations {
 	for _, id := range state.Plan().Order {
 		empty.maxStartWatts = max(empty.maxStartWatts, state.Plan().Services[id].StartWatts)
 	}
-	return empty.rebuild(yielded, nil)
+	return empty.rebuild(yielded, knownOrders{})
 }
 
 // rebuild returns new reservations for the present budgets and lost machines.
-func (r *reservations) rebuild(yielded yield, keptSteps []step) *reservations {
+func (r *reservations) rebuild(yielded yield, known knownOrders) *reservations {
 	rebuilt := *r
-	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded, keptSteps), &bitset.BitSet{}
-	rebuilt.reordering, rebuilt.survivorOrder, rebuilt.isOutdated = nil, nil, true
+	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded, known), &bitset.BitSet{}
+	rebuilt.reordering, rebuilt.survivorOrder, rebuilt.restartOrder, rebuilt.isOutdated = nil, nil, nil, true
 	if rebuilt.isBinding() {
 		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())
 	}
@@ -137,7 +138,7 @@ func (r *reservations) isSplit(service region.ServiceID) bool {
 	return r.isBinding() && r.splitGroups.Test(uint(service))
 }
 
-// IsLeftOut reports whether the budgets cannot hold an instance beside those that precede it.
+// IsLeftOut reports whether the budgets cannot hold an instance beside those that precede it, or it has startImpossible.
 func (s *reservationState) IsLeftOut(id region.InstanceID) bool {
 	return s.reservations.isBinding() && !s.reservations.included.Test(uint(id))
 }
@@ -212,7 +213,8 @@ func (s *reservationState) respectsReservations(id region.InstanceID) bool {
 	if !r.isBinding() {
 		return true
 	}
-	if !s.respectsPriorities(id) || r.survivorOrder != nil && !s.permitsReordered(r.survivorOrder, id) {
+	if !s.respectsPriorities(id) || r.survivorOrder != nil && !s.permitsReordered(r.survivorOrder, id) ||
+		r.restartOrder != nil && !s.permitsReordered(r.restartOrder, id) {
 		return false
 	}
 	if r.reordering != nil {

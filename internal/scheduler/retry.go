@@ -58,6 +58,7 @@ func (s *Scheduler) observeFailures(now clock.Instant, id region.InstanceID, rec
 	if record.Failures == tracked.failures {
 		return
 	}
+	tracked.wasOverdue = record.Failures > tracked.failures && tracked.isOverdue
 	tracked.failures, tracked.backoffGeneration = record.Failures, 0
 	if record.Failures > 0 && record.Phase == region.PhaseIdle {
 		tracked.backoffGeneration = record.Generation

@@ -61,7 +61,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		durationSampler:  durationSampler{trackedState: tracked, samples: make([]durationSample, len(compiled.Services))},
 
 		parking:    parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
-		wave:       wave{trial: state.NewTrial()},
+		wave:       wave{trial: state.NewTrial(), overdueWaiters: map[region.DomainID]overdueWaiter{}},
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
 		needsPass:  true,
@@ -90,6 +90,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 			s.observeInstance(now, id)
 		}
 	}
+	s.rebuildTime, s.yield.isNew = clock.Never, false // the sequence already rests on these records
 	s.observeAllReplacements(now)
 	s.softEdges.updateTimers(now)
 	return s

@@ -21,14 +21,27 @@ type sequence struct {
 	ranks           [][roundCount]uint // by service
 	rounds          []round            // by included instance
 	included        *bitset.BitSet     // by instance
-	exhausted       bitset.BitSet      // by instance: it is left out because it has used its max_attempts, and has a replacement
 	lacksDependency bitset.BitSet      // by service: the budgets leave a direct or indirect hard dependency below min_ready
 	splitGroups     *bitset.BitSet     // by service
 	domains         []*tightDomain     // nil where every order fits
 	losses          [priorityCount]loss
 	steps           []step
 	isShort         bool     // a budget has left an instance out
-	outlook         *outlook // nil unless machines have yielded
+	outlook         *outlook // nil if it assumes that nothing runs
+	cold            coldOrder
+}
+
+// coldOrder describes the best sequence for a region in which nothing runs. Other sequences keep its steps
+// unless they lose by it, since what runs may have to start again.
+type coldOrder struct {
+	steps   []step
+	isShort bool
+}
+
+// knownOrders spares a rebuild the searches whose results still hold. Each field may be zero.
+type knownOrders struct {
+	cold      coldOrder
+	keptSteps []step // no other order is tried
 }
 
 func (s *sequence) getRank(id region.InstanceID, service region.ServiceID) uint {
@@ -55,10 +68,8 @@ func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
 	return state.GetBudget(id) - state.GetIdleDraw(id)
 }
 
-// findSequence returns nil if every order fits. Otherwise it puts large surges first, which fits
-// the most, unless another order has smaller losses. With keptSteps it tries no other order.
-func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield, keptSteps []step) *sequence {
-	compiled := state.Plan()
+// findSequence returns nil if every order fits.
+func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield, known knownOrders) *sequence {
 	capacities := map[region.DomainID]region.Milliwatts{}
 	reserves, replacementSurges := computeReplacementReserves(state)
 	for id, demand := range demands {
@@ -69,48 +80,75 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 	if len(capacities) == 0 {
 		return nil
 	}
-	var present *outlook
-	if yielded.hasOccurred {
-		present = newOutlook(state, yielded.machines)
-		for id := range capacities {
-			capacities[id] -= present.held[id]
+	present := newOutlook(state, yielded.machines)
+	if isOrdinary := !yielded.hasOccurred && !present.hasUnexpected; isOrdinary || known.cold.steps == nil {
+		found := searchSequence(state, nil, capacities, nil)
+		found.cold = coldOrder{found.steps, found.isShort}
+		if isOrdinary && (!found.isShort || present.isRunning.None()) {
+			return found
 		}
+		known.cold = found.cold
 	}
-	if keptSteps != nil {
-		return buildSequence(state, present, capacities, keptSteps)
+	for id := range capacities {
+		capacities[id] -= present.held[id]
 	}
+	var found *sequence
+	if known.keptSteps != nil {
+		found = buildSequence(state, present, capacities, known.keptSteps)
+	} else {
+		found = searchSequence(state, present, capacities, known.cold.steps)
+	}
+	found.cold = known.cold
+	return found
+}
 
+// searchSequence returns the sequence with the smallest losses. Among equals it prefers preferredSteps, which may be nil, and then
+// large surges first, which fits the most.
+func searchSequence(state *ledger.State, present *outlook, capacities map[region.DomainID]region.Milliwatts, preferredSteps []step) *sequence {
+	compiled := state.Plan()
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))
 	getGroupSurge := func(id region.ServiceID) region.Milliwatts {
 		return getSurgeWatts(&compiled.Services[id]) * region.Milliwatts(compiled.Services[id].GetGroupSize())
 	}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int { return cmp.Compare(getGroupSurge(b), getGroupSurge(a)) })
-	first := buildSequence(state, present, capacities, listWholeSteps(insertDependencies(compiled, services, true)))
-	if first.losses == [priorityCount]loss{} {
-		return first
+	bySurge := insertDependencies(compiled, services, true)
+	if preferredSteps == nil {
+		preferredSteps = listWholeSteps(bySurge)
+	}
+	best := buildSequence(state, present, capacities, preferredSteps)
+	triedSteps := [][]step{preferredSteps}
+	tryOrders := func(alternatives ...[]step) {
+		sequences := slices.Repeat([]*sequence{best}, 1+len(alternatives))
+		var builders sync.WaitGroup // grants pause for a rebuild
+		for index, steps := range alternatives {
+			if !slices.ContainsFunc(triedSteps, func(tried []step) bool { return slices.Equal(tried, steps) }) {
+				triedSteps = append(triedSteps, steps)
+				builders.Go(func() { sequences[1+index] = buildSequence(state, present, capacities, steps) })
+			}
+		}
+		builders.Wait()
+		best = slices.MinFunc(sequences, compareLosses)
+	}
+	if best.losses == [priorityCount]loss{} {
+		return best
 	}
 
 	prioritize := func(unsorted []region.ServiceID) []region.ServiceID {
 		return insertDependencies(compiled, sortByPriority(compiled, slices.Clone(unsorted)), false)
 	}
-	alternatives := [][]step{
+	tryOrders(
+		listWholeSteps(bySurge),
 		listWholeSteps(insertDependencies(compiled, services, false)),
 		listWholeSteps(prioritize(services)),
 		listRoundSteps(compiled, prioritize(services)),
 		listRoundSteps(compiled, prioritize(sortByMinReadyWatts(compiled, services))),
-	}
-	sequences := make([]*sequence, len(alternatives))
-	var builders sync.WaitGroup // grants pause for a rebuild
-	for index, steps := range alternatives {
-		builders.Go(func() { sequences[index] = buildSequence(state, present, capacities, steps) })
-	}
-	builders.Wait()
-	best := slices.MinFunc(slices.Insert(sequences, 0, first), compareLosses)
-	if best.losses == [priorityCount]loss{} {
-		return best
-	}
-	if order := findCompleteOrder(compiled, capacities, insertDependencies(compiled, services, true)); order != nil {
-		return slices.MinFunc([]*sequence{best, buildSequence(state, present, capacities, listWholeSteps(order))}, compareLosses)
+	)
+	if best.losses != [priorityCount]loss{} {
+		shares := listDomainShares(compiled, present, capacities)
+		tryOrders(
+			listWholeSteps(findCompleteOrder(compiled, capacities, shares, bySurge)),
+			listWholeSteps(findCompleteOrder(compiled, capacities, shares, prioritize(services))),
+		)
 	}
 	return best
 }

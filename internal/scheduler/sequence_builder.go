@@ -68,6 +68,12 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	var partial []step
 	var late []region.ServiceID // they follow the live services of their round
 	isJudged := make([]bool, len(compiled.Services))
+	var lastIndexes [priorityCount]int // of a step with that priority or a higher one
+	for index, next := range steps {
+		for priority := compiled.Services[next.service].EffectivePriority; priority < priorityCount; priority++ {
+			lastIndexes[priority] = index
+		}
+	}
 	for index, next := range steps {
 		isLate := present.isServiceLate(next.service)
 		isAppended := b.tryStep(next, isLate)
@@ -84,6 +90,11 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 			}
 			late = late[:0]
 		}
+		for priority, lastIndex := range lastIndexes {
+			if lastIndex == index {
+				b.appendRetryRound(priority)
+			}
+		}
 	}
 	for _, next := range partial {
 		b.selectInstances(next)
@@ -92,6 +103,19 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	b.countLosses()
 	b.appendFinalRound()
 	return b.sequence
+}
+
+// appendRetryRound gives crash loops, and what waits for them, the power that priority and the higher ones have left.
+func (b *sequenceBuilder) appendRetryRound(priority int) {
+	if b.outlook == nil || !b.outlook.hasUnexpected {
+		return
+	}
+	isUnlikely := func(id region.InstanceID) bool { return b.outlook.prospects[id] == startUnlikely }
+	for _, id := range b.plan.Order {
+		if service := &b.plan.Services[id]; service.EffectivePriority == priority && slices.ContainsFunc(service.Instances, isUnlikely) {
+			b.tryStep(step{id, retryRound}, b.outlook.isServiceLate(id))
+		}
+	}
 }
 
 // appendFinalRound lets surges borrow the steady draw of the replacements that wait, which they may do indefinitely.
@@ -189,9 +213,6 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	}
 
 	groupSize := service.GetGroupSize()
-	if groupSize > 1 && b.exceedsStartLimits(next.service) { // its surge would be kept from later steps permanently
-		groupSize = 1
-	}
 	if b.includedCounts[next.service] > 0 {
 		groupSize = 0
 	}
@@ -200,8 +221,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		switch {
 		case b.included.Test(uint(instance)) || b.outlook.hasPower(instance):
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || lacksDependency.Test(uint(b.plan.Instances[instance].Machine)):
-		case service.MaxAttempts > 0 && b.state.CheckRecord(instance) == ledger.ReasonMaxAttempts && len(b.state.ListReplacementsOf(instance)) > 0:
-			b.exhausted.Set(uint(instance))
+		case b.outlook.getProspect(instance) == startImpossible, b.outlook.getProspect(instance) == startUnlikely && next.round < retryRound:
 		case next.round != finalRound && service.Replace != manifest.ReplaceNever && b.isSuperseded(instance):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
@@ -227,14 +247,6 @@ func (b *sequenceBuilder) isSuperseded(id region.InstanceID) bool {
 	record, mustNotRunTwice := b.state.GetInstance(id), b.plan.GetService(id).Replace == manifest.ReplaceAfterFence
 	return (record.IsFailing() || mustNotRunTwice) && !record.Phase.IsReady() && slices.ContainsFunc(b.state.ListReplacementsOf(id), func(replacement region.InstanceID) bool {
 		return b.state.GetInstance(replacement).Phase.IsReady() && b.state.ReadySet().IsConfirmed(b.state.GetPlacement(replacement).Machine)
-	})
-}
-
-// exceedsStartLimits reports whether a service-level start limit admits fewer members than a group lacks.
-func (b *sequenceBuilder) exceedsStartLimits(id region.ServiceID) bool {
-	isExceeded := func(limit int) bool { return limit > 0 && b.state.CountMissingMembers(id) > limit }
-	return isExceeded(b.plan.Services[id].MaxStarts) || slices.ContainsFunc(b.state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
-		return isExceeded(b.plan.Services[dependency].MaxDependentStarts)
 	})
 }
 

@@ -32,6 +32,8 @@ const (
 	minReadyRound round = iota
 	quotaRound
 	wholeRound
+	// retryRound follows the steps of its own priority and of the higher ones. It has the instances with startUnlikely.
+	retryRound
 	// finalRound follows all other steps. It has the instances that a ready replacement supersedes, and those that borrow.
 	finalRound
 	roundCount
@@ -61,9 +63,9 @@ func listWholeSteps(services []region.ServiceID) []step {
 
 // listRoundSteps finishes each round for all services of a priority before it begins the next round.
 func listRoundSteps(compiled *plan.Plan, services []region.ServiceID) []step {
-	steps := make([]step, 0, int(finalRound)*len(services))
+	steps := make([]step, 0, int(retryRound)*len(services))
 	for priority := range priorityCount {
-		for current := range finalRound {
+		for current := range retryRound {
 			for _, id := range services {
 				if compiled.Services[id].EffectivePriority == priority {
 					steps = append(steps, step{id, current})

@@ -54,10 +54,11 @@ type shareExceptions struct {
 	instances []region.InstanceID
 }
 
-// findNeededResources returns the resources that instances have yet to start in, booted or not. It
+// findNeededResources returns the resources that instances are expected to start in, booted or not. It
 // omits the services that have only overdue starts, and those behind them by hard edges.
 func (s *reservationState) findNeededResources() *bitset.BitSet {
 	isNeeded, isBehindHang := bitset.New(uint(len(s.shares.stuck))), make([]bool, len(s.services))
+	judge := newProspects(s.state)
 	for _, id := range s.plan.Order {
 		service := &s.plan.Services[id]
 		isBehindHang[id] = s.services[id].overdueCount > 0 && s.state.ReadySet().CountReady(id) == 0 ||
@@ -69,7 +70,7 @@ func (s *reservationState) findNeededResources() *bitset.BitSet {
 		for _, instance := range service.Instances {
 			// A dead machine must not count for ever against a service that is ready without it.
 			tracked := &s.instances[instance]
-			if tracked.getStage().isPending() && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) {
+			if tracked.getStage().isPending() && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) && judge.judgeInstance(instance) == startExpected {
 				for needed := range s.shares.listClaims(instance, startingCondition) {
 					isNeeded.Set(uint(needed.resource))
 				}

@@ -37,6 +37,7 @@ type shares struct {
 	plan      *plan.Plan
 	instances []trackedInstance
 	surge     []region.Milliwatts // by domain: the charged start_watts above run_watts
+	transient []region.Milliwatts // by domain: the part of surge that overdue starts with isTransient hold
 	// stuck is held by overdue starts and by silent machines. suspect adds the unproven starts.
 	stuck, suspect []int64
 	// The unproven starts are split, because one map over all of them misses the CPU cache.
@@ -52,6 +53,7 @@ func newShares(state *ledger.State, instances []trackedInstance) *shares {
 		plan:      compiled,
 		instances: instances,
 		surge:     make([]region.Milliwatts, len(compiled.Domains)),
+		transient: make([]region.Milliwatts, len(compiled.Domains)),
 		stuck:     make([]int64, resourceCount),
 		suspect:   make([]int64, resourceCount),
 
@@ -99,6 +101,9 @@ func (s *shares) add(id region.InstanceID, counted condition, sign int64) {
 	surge := getSurgeWatts(s.plan.GetService(id)) * region.Milliwatts(sign)
 	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 		s.surge[domain] += surge
+		if counted.isOverdue && counted.isTransient && counted.isConfirmed {
+			s.transient[domain] += surge
+		}
 	}
 	isStuck := counted.isOverdue || !counted.isConfirmed
 	if !isStuck && !counted.isUnproven {

@@ -56,6 +56,7 @@ type progressSearch struct {
 	scheduler           *Scheduler
 	now                 clock.Instant
 	isVisited, isOnTime bitset.BitSet
+	prospects           *prospects // nil until it is needed
 }
 
 // hasTimelyStart reports whether a service, or anything that it waits for, has a start that is not overdue.
@@ -85,11 +86,26 @@ func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 		return false
 	}
 	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.
-	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) || p.awaitsOnlyHeartbeats(id) ||
+	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) && p.hasEnoughStartable(id) || p.awaitsOnlyHeartbeats(id) ||
 		slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
 			dependency := s.plan.Edges[edge].To
 			return s.state.GetWaiver(edge) == ledger.NotWaived && !ready.IsServiceReady(dependency) && p.hasTimelyStart(dependency)
 		})
+}
+
+// hasEnoughStartable reports whether a service reaches min_ready without the instances that are not expected to start, or are blocked on their machines.
+func (p *progressSearch) hasEnoughStartable(id region.ServiceID) bool {
+	s := p.scheduler
+	if p.prospects == nil {
+		p.prospects = newProspects(s.state)
+	}
+	missingCount := s.state.GetMinReady(id) - s.state.ReadySet().CountReady(id) - len(s.replacer.needs[id].pending)
+	for _, instance := range s.plan.Services[id].Instances {
+		if tracked := &s.instances[instance]; missingCount > 0 && tracked.isIdle() && !tracked.isBlocked && p.prospects.judgeInstance(instance) == startExpected {
+			missingCount--
+		}
+	}
+	return missingCount <= 0
 }
 
 // awaitsOnlyHeartbeats reports whether a gate is closed only because a new leader has yet to hear the ready dependencies.

@@ -22,6 +22,8 @@ type trackedState struct {
 	idleCount    int // instances on confirmed machines
 	warmingCount int // ready instances that are going to return power
 	timelyCount  int // starts in the region that are expected to finish
+
+	failingStartCounts map[region.MachineID]int32
 }
 
 func newTrackedState(state *ledger.State, config Config) *trackedState {
@@ -30,6 +32,7 @@ func newTrackedState(state *ledger.State, config Config) *trackedState {
 	return &trackedState{
 		state: state, plan: compiled, speed: config.Speed, isUntimed: config.IsUntimed,
 		instances: instances, services: make([]trackedService, len(compiled.Services)), shares: newShares(state, instances),
+		failingStartCounts: map[region.MachineID]int32{},
 	}
 }
 
@@ -39,6 +42,7 @@ type condition struct {
 	isConfirmed bool         // its machine is
 	isUnpowered bool         // its machine is, so the ledger charges nothing for it
 	isOverdue   bool
+	isTransient bool // it is starting, and its start_timeout or its last attempt shows that it will end even if it is overdue
 	isHeld      bool // it is idle, and a hold bars its grant
 	isFailing   bool // its last attempts failed
 	isUnproven  bool // it was granted while its service had no ready instance
@@ -65,10 +69,12 @@ type trackedInstance struct {
 	lossGeneration    region.Generation // in which it last stopped being ready
 	failures          uint16
 	loss              lossCause
-	isProposed        bool // in the wave in flight
-	isAvailable       bool // a candidate, or in the queue of retries
-	isQueued          bool // in that queue, available or not
-	isUrgent          bool // in its service's urgentRetries
+	prospect          prospect // by judgeRecord
+	wasOverdue        bool     // its last attempt failed after it had become overdue
+	isProposed        bool     // in the wave in flight
+	isAvailable       bool     // a candidate, or in the queue of retries
+	isQueued          bool     // in that queue, available or not
+	isUrgent          bool     // in its service's urgentRetries
 	isParked          bool
 	isBlocked         bool // see judgeBlockage
 	awaitsGeneration  bool
@@ -116,6 +122,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 		s.endSample(id, record.Phase.IsReady())
 	}
 	s.refreshCondition(id)
+	s.observeOutlook(now, id)
 	s.reservations.refreshSilence(id)
 	s.refreshCandidate(id)
 	s.observePreparation(now, id)
@@ -153,6 +160,7 @@ func (s *Scheduler) refreshCondition(id region.InstanceID) {
 	current.isHeld = current.phase == region.PhaseIdle && record.HasGrantHold()
 	if current.phase == region.PhaseStarting {
 		current.isOverdue, current.isUnproven = tracked.isOverdue, tracked.isUnproven
+		current.isTransient = tracked.wasOverdue || s.plan.Services[placement.Service].StartTimeout > 0
 		if tracked.phase != region.PhaseStarting {
 			current.isUnproven = s.state.ReadySet().CountReady(placement.Service) == 0
 		}
@@ -196,6 +204,9 @@ func (s *trackedState) countCondition(id region.InstanceID, counted condition, s
 	service := &s.services[s.plan.Instances[id].Service]
 	if counted.phase == region.PhaseStarting && counted.isConfirmed {
 		service.startingCount += sign
+		if counted.isFailing {
+			s.failingStartCounts[s.plan.Instances[id].Machine] += sign
+		}
 	}
 	if counted.isOverdue && counted.isConfirmed {
 		service.overdueCount += sign
@@ -216,9 +227,6 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 	if reason == ledger.ReasonGeneration && !tracked.awaitsGeneration {
 		tracked.awaitsGeneration = true
 		s.retries.awaitingGeneration = append(s.retries.awaitingGeneration, id)
-	}
-	if r := s.reservations; r.isBinding() && reason != ledger.ReasonMaxAttempts && r.exhausted.Test(uint(id)) { // after a retry or a reboot
-		s.rebuildTime = min(s.rebuildTime, s.nextRebuildTime)
 	}
 	if reason != ledger.ReasonNone || tracked.isProposed || tracked.isParked || tracked.backoffGeneration != 0 || s.IsLeftOut(id) {
 		s.removeCandidate(id)

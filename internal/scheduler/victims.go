@@ -215,7 +215,7 @@ func (v *selection) proposePreemption(beneficiary region.InstanceID, victims []*
 // exceedsServiceLimits reports whether a group needs more concurrent starts than a service-level limit
 // admits. It can only have begun under another plan, or beside members that were ready.
 func (v *selection) exceedsServiceLimits(n *need) bool {
-	return v.isAboveServiceLimits(n.service, n.missingCount+int(v.services[n.service].startingCount))
+	return isAboveServiceLimits(v.state, n.service, n.missingCount+int(v.services[n.service].startingCount))
 }
 
 // releaseMembers stops the members of a quorum that cannot fit, which would otherwise keep their capacity

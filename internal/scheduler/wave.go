@@ -28,9 +28,11 @@ type wave struct {
 	parkedCount     int
 	passCount       uint64
 	serviceDomains  serviceDomains
+	time            clock.Instant
 	deferrals       deferrals
 	shareExceptions shareExceptions
 	soleUsers       soleUsers
+	overdueWaiters  map[region.DomainID]overdueWaiter
 }
 
 func (w *wave) exceedsStepLimit() bool {
@@ -45,6 +47,7 @@ type checkpoint struct{ chosenCount, heldCount int }
 func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.wave.instances, s.wave.pendingHolds, s.wave.stepCount, s.wave.parkedCount = nil, nil, 0, 0
 	s.wave.passCount++
+	s.wave.time = now
 	s.updateSoleUsers(now)
 	s.updateRanking(now)
 	s.candidates.openAllDomains()
@@ -76,6 +79,9 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.releaseHolds(0)
 	s.wave.trial.RollBack(0)
 	s.replacer.trial.RollBack(0)
+	for _, id := range s.replacer.commands.Grants { // the ledger reports no change if it rejects one
+		s.unparkMachine(s.state.GetPlacement(id).Machine)
+	}
 	return s.wave.instances
 }
 
@@ -163,7 +169,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	switch {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)
-	case exceeded != noResource || !s.respectsReservations(id) || s.starvesNeighbor(id):
+	case exceeded != noResource || !s.respectsReservations(id) || s.starvesNeighbor(id) || s.delaysOverdueWaiter(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone && s.blocksDependencyRestart(id):
 		s.deferCell(id)
@@ -173,6 +179,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		// Smaller starts of lower ranks would otherwise take each watt as it returns.
 		s.candidates.closeDomain(rejection.Domain)
 	default:
+		s.addOverdueWaiter(id)
 		s.deferCell(id)
 	}
 }

@@ -93,7 +93,7 @@ func (s *Scheduler) endYieldPlacement(now clock.Instant) bool {
 
 // observeCompletion has a short sequence rebuilt once it is complete. It judged a group by its peak, so more may fit now.
 func (s *reservationState) observeCompletion(now clock.Instant) {
-	if y, r := &s.yield, s.reservations; y.hasOccurred && r.isBinding() && r.isShort {
+	if y, r := &s.yield, s.reservations; r.isBinding() && r.outlook != nil && r.isShort {
 		if y.hasStarts && r.unfinishedCount == 0 {
 			s.requestRebuild(now)
 		}
@@ -106,13 +106,16 @@ func (s *reservationState) hasUndecidedMachine() bool {
 	return s.yield.time != clock.Never || s.silence.getSilentCount() > 0
 }
 
-// outlook is what a sequence rests on once machines have yielded. It is immutable.
+// outlook is what a sequence rests on if it cannot assume that nothing runs and that every instance will start. It is immutable.
 type outlook struct {
 	isLost    *bitset.BitSet // by machine
 	isRunning *bitset.BitSet // by instance: it has its power on a confirmed machine
+	prospects []prospect     // by instance
+	// hasUnexpected says that some element of prospects is not startExpected.
+	hasUnexpected bool
 	// isLate has, by service, whether it or a hard dependency cannot reach min_ready without a lost machine.
 	isLate []bool
-	// isExcused has the instances that no budget would start now: those on lost machines, and those behind a late service.
+	// isExcused has the instances that no budget would start now: those on lost machines or behind a late service, and those with startImpossible.
 	isExcused     *bitset.BitSet
 	excusedCounts []int // by service
 
@@ -122,24 +125,31 @@ type outlook struct {
 
 // newOutlook visits every instance.
 func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
-	compiled := state.Plan()
+	compiled, judge := state.Plan(), newProspects(state)
 	o := &outlook{
-		isLost: isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
+		prospects: make([]prospect, len(compiled.Instances)),
+		isLost:    isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
 		isLate: make([]bool, len(compiled.Services)), excusedCounts: make([]int, len(compiled.Services)),
 		held: make([]region.Milliwatts, len(compiled.Domains)), strandedSurge: sumStrandedSurges(state, isLost),
 	}
 	for _, id := range compiled.Order {
-		service, isBlocked := &compiled.Services[id], false
+		service, isBlocked, lateCount := &compiled.Services[id], false, 0
 		for _, edgeID := range service.Dependencies {
 			edge := compiled.Edges[edgeID]
 			isBlocked = isBlocked || !edge.Soft && !edge.MachineScope && o.isLate[edge.To]
 		}
 		for _, instance := range service.Instances {
 			machine, watts := compiled.Instances[instance].Machine, region.Milliwatts(0)
-			if state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine) {
+			judged := judge.judgeInstance(instance)
+			o.prospects[instance], o.hasUnexpected = judged, o.hasUnexpected || judged != startExpected
+			switch {
+			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine):
 				o.isRunning.Set(uint(instance))
 				watts = service.GetSteadyWatts()
-			} else if isLost.Test(uint(machine)) || isBlocked {
+			case isLost.Test(uint(machine)) || isBlocked:
+				lateCount++
+				fallthrough
+			case judged == startImpossible:
 				o.isExcused.Set(uint(instance))
 				o.excusedCounts[id]++
 			}
@@ -154,7 +164,7 @@ func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
 		if isBlocked {
 			replacementCount -= countWaitingReplacements(state, id)
 		}
-		o.isLate[id] = o.excusedCounts[id] > 0 && len(service.Instances)-o.excusedCounts[id]+replacementCount < state.GetMinReady(id)
+		o.isLate[id] = lateCount > 0 && len(service.Instances)-lateCount+replacementCount < state.GetMinReady(id)
 	}
 	return o
 }
@@ -175,7 +185,13 @@ func sumStrandedSurges(state *ledger.State, isLost *bitset.BitSet) []region.Mill
 	return surges
 }
 
-// These accept a nil outlook, in which no machine has yielded.
+// These accept a nil outlook, in which nothing runs and every instance is expected to start.
+func (o *outlook) getProspect(id region.InstanceID) prospect {
+	if o == nil {
+		return startExpected
+	}
+	return o.prospects[id]
+}
 func (o *outlook) hasYielded(machine region.MachineID) bool {
 	return o != nil && o.isLost.Test(uint(machine))
 }

@@ -1,0 +1,141 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// prospect says whether an instance is expected to start. Capacity is kept only for one that is. A greater value is worse.
+type prospect uint8
+
+const (
+	startExpected prospect = iota
+	// startUnlikely is a crash loop whose backoff has reached maxBackoff.
+	startUnlikely
+	// startImpossible needs an operator or a reboot: max_attempts are used, a hold bars it, or its group exceeds a start limit.
+	startImpossible
+	prospectCount
+)
+
+// judgeRecord returns the prospect of an instance without its dependencies and its group.
+func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
+	switch record := state.GetInstance(id); {
+	case record.Failures == 0 && record.Hold == 0:
+		return startExpected
+	case !state.ReadySet().IsConfirmed(state.Plan().Instances[id].Machine): // a reboot may reset its record
+		return startExpected
+	case record.IsExhausted(state.Plan().GetService(id).MaxAttempts) || record.Phase == region.PhaseIdle && record.HasGrantHold():
+		return startImpossible
+	case record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff:
+		return startUnlikely
+	default:
+		return startExpected
+	}
+}
+
+// prospects passes the prospect of each instance on to its hard dependents. It is valid until the state changes.
+type prospects struct {
+	state           *ledger.State
+	gates, services map[region.ServiceID]prospect
+	localServices   map[localService]prospect
+}
+
+func newProspects(state *ledger.State) *prospects {
+	return &prospects{state, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[localService]prospect{}}
+}
+
+func getCached[K comparable](cache map[K]prospect, key K, compute func(K) prospect) prospect {
+	found, isCached := cache[key]
+	if !isCached {
+		found = compute(key)
+		cache[key] = found
+	}
+	return found
+}
+
+// judgeInstance takes a declared instance.
+func (p *prospects) judgeInstance(id region.InstanceID) prospect {
+	compiled, worst := p.state.Plan(), judgeRecord(p.state, id)
+	placement := compiled.Instances[id]
+	if p.state.GetInstance(id).Phase != region.PhaseIdle && p.state.ReadySet().IsConfirmed(placement.Machine) {
+		return worst
+	}
+	for _, edgeID := range p.state.ListLocalEdges(placement.Service) {
+		if edge := compiled.Edges[edgeID]; !edge.Soft {
+			worst = max(worst, getCached(p.localServices, localService{edge.To, placement.Machine}, p.judgeLocalService))
+		}
+	}
+	return max(worst, getCached(p.gates, placement.Service, p.judgeGate))
+}
+
+func (p *prospects) judgeLocalService(local localService) (worst prospect) {
+	for _, id := range p.state.Plan().ListLocalInstances(local.machine, local.service) {
+		worst = max(worst, p.judgeInstance(id))
+	}
+	return worst
+}
+
+// judgeGate covers what all instances of a service wait for.
+func (p *prospects) judgeGate(id region.ServiceID) (worst prospect) {
+	compiled := p.state.Plan()
+	if exceedsStartLimits(p.state, id) {
+		return startImpossible
+	}
+	for _, edgeID := range compiled.Services[id].Dependencies {
+		if edge := compiled.Edges[edgeID]; !edge.Soft && !edge.MachineScope {
+			worst = max(worst, p.judgeService(edge.To))
+		}
+	}
+	return worst
+}
+
+// judgeService returns the prospect of min_ready.
+func (p *prospects) judgeService(id region.ServiceID) prospect {
+	return getCached(p.services, id, func(id region.ServiceID) prospect {
+		service, missingCount := &p.state.Plan().Services[id], p.state.GetMinReady(id)
+		var counts [prospectCount]int
+		for _, replacement := range p.state.ListServiceReplacements(id) {
+			switch record := p.state.GetInstance(replacement); {
+			case record.IsExhausted(service.MaxAttempts) || record.IsHeld():
+			case record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff:
+				counts[startUnlikely]++
+			case record.Phase == region.PhaseIdle:
+				counts[getCached(p.gates, id, p.judgeGate)]++
+			default:
+				counts[startExpected]++
+			}
+		}
+		for _, instance := range service.Instances {
+			if counts[startExpected] < missingCount {
+				counts[p.judgeInstance(instance)]++
+			}
+		}
+		for current, count := range counts {
+			if missingCount -= count; missingCount <= 0 {
+				return prospect(current)
+			}
+		}
+		return startImpossible
+	})
+}
+
+// exceedsStartLimits reports whether the start limits admit fewer members at once than a group lacks.
+func exceedsStartLimits(state *ledger.State, id region.ServiceID) bool {
+	compiled, missingCount := state.Plan(), state.CountMissingMembers(id)
+	if compiled.Services[id].StartTogether == manifest.TogetherNone || missingCount == 0 {
+		return false
+	}
+	idle := slices.DeleteFunc(slices.Clone(compiled.Services[id].Instances), func(member region.InstanceID) bool {
+		return state.GetInstance(member).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(compiled.Instances[member].Machine)
+	})
+	return isAboveServiceLimits(state, id, missingCount) || countAdmittedStarts(compiled, idle) < missingCount
+}
+
+// mayExceedStartLimits is true wherever exceedsStartLimits is, and visits no member.
+func (s *trackedState) mayExceedStartLimits(id region.ServiceID) bool {
+	missingCount := s.state.CountMissingMembers(id)
+	return missingCount > 0 && (s.services[id].exceedsMachineLimits || isAboveServiceLimits(s.state, id, missingCount))
+}

@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
+)
+
+func (l *testLeader) controlService(action ledger.Action, name string) {
+	service, _ := l.plan.FindService(name)
+	l.applyControl(action, target.Service, uint32(service))
+}
+
+// batch fits only ahead of auth.
+func TestStoppedInstanceKeepsNoReservationUntilItIsStarted(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+  - {name: batch, start_watts: 90, run_watts: 5, machines: [m1]}
+  - {name: auth, start_watts: 30, run_watts: 20, machines: [m2]}`)
+	l.controlService(ledger.ActionStop, "batch")
+	l.expectStarting(startCounts{"auth": 1})
+	l.controlService(ledger.ActionStart, "batch")
+	l.reportStarts("auth", region.PhaseExited)
+	l.expectStarting(startCounts{"batch": 1})
+}
+
+func TestInstanceWithoutAttemptsHasFailed(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: broken, max_attempts: 1, replace: always, machines: [m1]}
+  - {name: api, depends_on: [{service: broken, kind: soft}], machines: [m5]}`)
+	l.expectStarting(startCounts{"broken": 1})
+	l.reportStarts("broken", region.PhaseExited)
+	l.expectStarting(startCounts{"api": 1})
+	replacement := l.state.ListReplacements()[0]
+	l.reportInstance(replacement, region.PhaseExited)
+	if !l.state.HasFreeSlot(l.state.GetPlacement(replacement).Machine) {
+		t.Error("a replacement that has used its max_attempts keeps its slot")
+	}
+}
+
+// Withholding and the shared soft_timeout wait only for a service that is on time.
+func TestServiceBehindAFailedDependencyIsNotOnTime(t *testing.T) {
+	for _, scope := range []string{"region", "machine"} {
+		l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: mount, max_attempts: 1, machines: [m1]}
+  - {name: db, depends_on: [{service: mount, scope: `+scope+`}], machines: [m1]}
+  - {name: other, machines: [m2]}`)
+		db, _ := l.plan.FindService("db")
+		for _, expected := range []bool{true, false} {
+			l.advanceTime(3 * time.Second)
+			if actual := (&progressSearch{scheduler: l.Scheduler, now: l.now}).hasTimelyStart(db); actual != expected {
+				t.Errorf("scope %s: hasTimelyStart = %v, expected %v", scope, actual, expected)
+			}
+			l.reportStarts("mount", region.PhaseExited)
+		}
+	}
+}
+
+func TestSoftEdgeToAnUnheardMachineTimesOut(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
+  - {name: cache, machines: [m5]}
+  - {name: db, machines: [m1]}
+  - {name: api, soft_timeout: 10s, depends_on: [db, {service: cache, kind: soft}], machines: [m1]}`)
+	l.expectStarting(startCounts{"cache": 1, "db": 1})
+	l.reportStarts("cache", region.PhaseRunning)
+	l.applyBatch(ledger.Batch{Demotions: []region.MachineID{4}})
+	l.reportStarts("db", region.PhaseRunning)
+	l.expectStarting(startCounts{})
+	l.advanceTime(7 * time.Second)
+	l.expectStarting(startCounts{"api": 1})
+}
+
+// Once db/0 is back, api would become ready and lock out db/1.
+func TestObstructingStartIsNotPreemptedInAPause(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+  - {name: db, min_ready: 1, start_watts: 70, run_watts: 20, machines: [m1, m1]}
+  - {name: api, depends_on: [db], start_watts: 20, run_watts: 20, machines: [m2]}`)
+	for range 2 {
+		l.expectStarting(startCounts{"db": 1})
+		l.reportStarts("db", region.PhaseRunning)
+	}
+	l.expectStarting(startCounts{"api": 1})
+	l.applyControl(ledger.ActionPause, target.Region, 0)
+	api, databases := regiontest.FindInstance(l.plan, "api/0"), l.plan.GetService(regiontest.FindInstance(l.plan, "db/0")).Instances
+	for _, id := range databases {
+		l.reportInstance(id, region.PhaseExitedAfterReady)
+	}
+	l.advanceTime(5 * time.Second)
+	victim := region.Grant{Instance: api, Generation: l.state.GetInstance(api).Generation}
+	l.applyBatch(ledger.Batch{Preemptions: []ledger.Preemption{{Beneficiary: databases[0], Victims: []region.Grant{victim}, IsAnticipated: true}}})
+	if l.state.GetInstance(api).IsPreempting() {
+		t.Fatal("api/0 is preempted in a pause")
+	}
+	l.applyControl(ledger.ActionResume, target.Region, 0)
+	l.advanceTime(5 * time.Second)
+	if !l.state.GetInstance(api).IsPreempting() {
+		t.Error("api/0 is not preempted after the pause")
+	}
+}

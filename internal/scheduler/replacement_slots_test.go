@@ -1,0 +1,57 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
+)
+
+// newSingleHostLeader returns a leader that has lost m1. Only m2, with maxStarts, can host a replacement.
+func newSingleHostLeader(t *testing.T, maxStarts int, services string) *testLeader {
+	l := newTestLeader(t, PolicyDefault, fmt.Sprintf(`  replace_after: 1s
+domains: [{name: site, budget_watts: 1000}]
+machines:
+  - {name: m1, address: 127.1.0.1, domain: site}
+  - {name: m2, address: 127.1.0.2, domain: site, max_starts: %d}
+  - {name: m3, address: 127.1.0.3, domain: site, spare_slots: 0}
+services:%s`, maxStarts, services))
+	l.suspendMachines(0)
+	return l
+}
+
+func TestRejectedGrantOfAReplacementUnparksItsMachine(t *testing.T) {
+	l := newSingleHostLeader(t, 1, `
+  - {name: web, replace: always, depends_on: [{service: db, kind: soft}], machines: [m1]}
+  - {name: db, machines: [m3]}
+  - {name: first, priority: 1, machines: [m2]}
+  - {name: unrelated, priority: 3, machines: [m2]}`)
+	l.expectStarting(startCounts{"db": 1, "first": 1})
+	l.reportStarts("db", region.PhaseRunning)
+	l.expectReplacements("web/20000000 m2 idle")
+	l.reportStarts("first", region.PhaseRunning)
+	var batch ledger.Batch
+	l.FillBatch(l.now.Add(500*time.Millisecond), &batch)
+	if len(batch.Replacements.Grants) != 1 {
+		t.Fatalf("proposed %+v, expected one grant", batch.Replacements)
+	}
+	batch.Suspensions = []region.MachineID{2} // which closes the gate of web
+	l.applyBatch(batch)
+	l.expectStarting(startCounts{"unrelated": 1})
+}
+
+func TestMachineWithAnOverdueReplacementKeepsNoStart(t *testing.T) {
+	l := newSingleHostLeader(t, 2, `
+  - {name: hung, replace: always, machines: [m1]}
+  - {name: db, machines: [m1]}
+  - {name: critical, priority: 0, depends_on: [db], machines: [m2]}
+  - {name: base, machines: [m3]}
+  - {name: unrelated, depends_on: [base], machines: [m2]}`)
+	l.expectReplacements("hung/20000000 m2 starting")
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{})
+	l.advanceTime(3 * time.Minute)
+	l.expectStarting(startCounts{"unrelated": 1})
+}
