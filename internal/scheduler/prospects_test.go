@@ -31,8 +31,10 @@ func TestStoppedInstanceKeepsNoReservationUntilItIsStarted(t *testing.T) {
 func TestInstanceWithoutAttemptsHasFailed(t *testing.T) {
 	l := newTestLeader(t, PolicyDefault, fiveMachines+`services:
   - {name: broken, max_attempts: 1, replace: always, machines: [m1]}
-  - {name: api, depends_on: [{service: broken, kind: soft}], machines: [m5]}`)
-	l.expectStarting(startCounts{"broken": 1})
+  - {name: cache, max_attempts: 1, machines: [m1]}
+  - {name: api, depends_on: [{service: cache, kind: soft}], machines: [m5]}`)
+	l.expectStarting(startCounts{"broken": 1, "cache": 1})
+	l.reportStarts("cache", region.PhaseExited)
 	l.reportStarts("broken", region.PhaseExited)
 	l.expectStarting(startCounts{"api": 1})
 	replacement := l.state.ListReplacements()[0]

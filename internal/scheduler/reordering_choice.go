@@ -22,7 +22,7 @@ func (s *reservationState) updateReordering() {
 	if !fitsSequence {
 		r.reordering = s.findReordering()
 	}
-	if r.reordering != nil && r.isSilent.Any() {
+	if r.isSilent.Any() && (r.reordering != nil || !r.fitsInSequence(func(*unit) int32 { return 0 })) {
 		if found := s.newReordering(func(region.InstanceID) bool { return false }); found.canFinish(s.getStarted(found)) {
 			r.restartOrder = found
 		}

@@ -153,3 +153,18 @@ func TestShareIsNotKeptForANeighborWithoutAttempts(t *testing.T) {
   - {name: web, machines: [m1, m1]}
   - {name: migration, max_attempts: 3, machines: [m1]}`}, "web/1")
 }
+
+// store is ready on m3 before m1 boots.
+func TestServiceThatHangsOnOneMachineLeavesAQuarter(t *testing.T) {
+	for name, machines := range map[string]string{
+		"of the headroom": formatRack(40),
+		"of max_starts":   strings.Replace(twoStartsOnM1, "max_starts: 2", "max_starts: 4", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectReadyInstances(t, inputs{boot: "m1,60", durations: "store,1,never,0\nstore,2,never,0\nstore,3,never,0\nstore,4,never,0", manifest: machines + `
+  - {name: store, priority: 4, start_watts: 10, machines: [m3, m1, m1, m1, m1]}
+  - {name: config, start_estimate: 5m, machines: [m3]}
+  - {name: app, priority: 1, start_watts: 10, depends_on: [config], machines: [m1]}`}, "app/0")
+		})
+	}
+}

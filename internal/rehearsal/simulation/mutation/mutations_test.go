@@ -416,8 +416,8 @@ var mutations = []mutation{
 	},
 	{
 		regression, "heuristic_order_only", "scheduler/sequence.go",
-		"; order != nil {",
-		"; false {",
+		"if best.losses != [priorityCount]loss{} {",
+		"if false {",
 		"rehearsal/simulation.TestRegionWithOneOrderOfServicesStartsWhole",
 	},
 	{

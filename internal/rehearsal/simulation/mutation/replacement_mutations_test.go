@@ -135,7 +135,7 @@ var replacementMutations = []mutation{
 	},
 	{
 		replacementPromise, "slots", "ledger/replacement_commands.go",
-		"record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !record.IsFailing() {",
+		"record.Phase.IsOpen() || record.Phase == region.PhaseIdle && !s.HasFailed(id) {",
 		"record.IsFailing() {",
 		"scheduler.TestLedgerRefusesReplacementsThatBreakARule",
 	},
