@@ -1,54 +1,71 @@
 package scheduler
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
 
-// takesLastQuarter reports whether one more start would give the starts of one service over three quarters of a
-// resource. A ready instance elsewhere does not show that these will finish.
-func (s *Scheduler) takesLastQuarter(id region.InstanceID, needed claim) bool {
+// localCounts counts the instances of one service on the confirmed machines of a domain, or on one machine.
+type localCounts struct{ startingCount, readyCount int32 }
+
+func (c *localCounts) add(counted condition, sign int32) {
+	switch {
+	case !counted.isConfirmed:
+	case counted.phase == region.PhaseStarting:
+		c.startingCount += sign
+	case counted.phase.IsReady():
+		c.readyCount += sign
+	}
+}
+
+// findLastQuarter returns the kind of a resource of which one more start would give its service over three quarters, although the
+// service is ready only elsewhere. It may hang there. findExceededShare covers a service that is ready nowhere.
+func (s *Scheduler) findLastQuarter(id region.InstanceID) resourceKind {
 	placement := s.plan.Instances[id]
-	isAbove := func(startCount int) bool {
-		return startCount > 0 && 4*int64(startCount+1)*needed.amount > 3*needed.capacity
+	if s.state.ReadySet().CountReady(placement.Service) == 0 || s.plan.Services[placement.Service].StartTogether != manifest.TogetherNone {
+		return noResource
 	}
-	if !isAbove(int(s.services[placement.Service].startingCount)) {
-		return false
-	}
-	if needed.kind != machineResource {
-		return isAbove(s.shares.countStarts(placement.Service, needed.resource)) && !s.isSoleUser(placement.Service, needed.resource)
-	}
-	if !isAbove(s.state.CountMachineStarts(placement.Machine)) {
-		return false
-	}
-	startCount := 0
-	for _, local := range s.plan.ListLocalInstances(placement.Machine, placement.Service) {
-		switch phase := s.instances[local].phase; {
-		case phase.IsReady():
-			return false
-		case phase == region.PhaseStarting:
-			startCount++
+	for needed := range s.shares.listClaims(id, startingCondition) {
+		isAboveShare := func(startCount int32) bool {
+			return startCount > 0 && 4*int64(startCount+1)*needed.amount > 3*needed.capacity
+		}
+		var counts localCounts
+		switch {
+		case !isAboveShare(s.services[placement.Service].startingCount):
+		case needed.kind == domainResource:
+			counts = s.countInDomain(placement.Service, region.DomainID(needed.resource))
+		case needed.kind == machineResource && isAboveShare(int32(s.state.CountMachineStarts(placement.Machine))):
+			local := s.plan.ListLocalInstances(placement.Machine, placement.Service)
+			for index := 0; index < len(local) && counts.readyCount == 0; index++ {
+				counts.add(s.instances[local[index]].condition, +1)
+			}
+		}
+		if counts.readyCount == 0 && isAboveShare(counts.startingCount) && !s.isSoleUser(placement.Service, needed.resource) {
+			return needed.kind
 		}
 	}
-	return isAbove(startCount) && !s.isSoleUser(placement.Service, needed.resource)
+	return noResource
 }
 
-// countStarts returns the starts of a service on confirmed machines that claim a domain or a dependency.
-func (s *shares) countStarts(service region.ServiceID, resource resourceID) int {
-	if s.startCounts[service] == nil {
-		s.startCounts[service] = map[resourceID]int32{}
+func (s *trackedState) countInDomain(service region.ServiceID, domain region.DomainID) localCounts {
+	if s.services[service].domainCounts == nil {
+		s.services[service].domainCounts = map[region.DomainID]localCounts{}
 		for _, id := range s.plan.Services[service].Instances {
-			s.addStart(id, s.instances[id].condition, +1)
+			s.addToDomainCounts(id, s.instances[id].condition, +1)
 		}
 	}
-	return int(s.startCounts[service][resource])
+	return s.services[service].domainCounts[domain]
 }
 
-func (s *shares) addStart(id region.InstanceID, counted condition, sign int32) {
-	counts := s.startCounts[s.plan.Instances[id].Service]
-	if counts == nil || counted.phase != region.PhaseStarting || !counted.isConfirmed {
+func (s *trackedState) addToDomainCounts(id region.InstanceID, counted condition, sign int32) {
+	placement := s.plan.Instances[id]
+	byDomain := s.services[placement.Service].domainCounts
+	if byDomain == nil || counted.phase == region.PhaseIdle {
 		return
 	}
-	for held := range s.listClaims(id, counted) {
-		if held.kind != machineResource {
-			counts[held.resource] += sign
-		}
+	for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+		counts := byDomain[domain]
+		counts.add(counted, sign)
+		byDomain[domain] = counts
 	}
 }

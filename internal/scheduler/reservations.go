@@ -89,6 +89,8 @@ type unit struct {
 	rank                          uint
 	steady, surge                 region.Milliwatts // of one instance; of one instance or group
 	memberSurge                   region.Milliwatts // of one instance
+	restartSurge                  region.Milliwatts // replaces surge once members of a group that ran at the rebuild have to start again
+	addedCount                    int32             // the instances that did not run then
 	pendingCount, unfinishedCount int32
 	unconfirmedCount              int32 // of the pending ones
 	silentCount                   int32 // of the unconfirmed ones
@@ -96,7 +98,11 @@ type unit struct {
 
 // getRemainingSurge leaves out the members that are ready, or one that hangs would keep the surge of its whole group reserved.
 func (u *unit) getRemainingSurge() region.Milliwatts {
-	return min(u.surge, u.memberSurge*region.Milliwatts(u.unfinishedCount))
+	surge := u.surge
+	if u.pendingCount > u.addedCount {
+		surge = u.restartSurge
+	}
+	return min(surge, u.memberSurge*region.Milliwatts(u.unfinishedCount))
 }
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.

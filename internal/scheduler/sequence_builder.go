@@ -317,6 +317,8 @@ func (b *sequenceBuilder) appendSelection(next step) {
 			steady:           service.GetSteadyWatts(),
 			surge:            getSurgeWatts(service) * max(1, count.concurrent),
 			memberSurge:      getSurgeWatts(service),
+			restartSurge:     getSurgeWatts(service) * min(count.total, region.Milliwatts(service.GetGroupSize())),
+			addedCount:       int32(count.getAddedCount()),
 			pendingCount:     int32(count.total),
 			unfinishedCount:  int32(count.total),
 			unconfirmedCount: int32(count.total),
@@ -331,6 +333,9 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		domain.guard.unconfirmedCount += added.unconfirmedCount
 		domain.guard.maxSurge[service.EffectivePriority] = max(domain.guard.maxSurge[service.EffectivePriority], added.surge)
 		domain.maxSurge = max(domain.maxSurge, added.surge)
+		if count.running > 0 {
+			domain.maxSurge = max(domain.maxSurge, added.restartSurge)
+		}
 		if count.getAddedCount() > 0 {
 			b.pendingSurges[domainID] = max(b.pendingSurges[domainID], added.surge)
 		}

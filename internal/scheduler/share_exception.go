@@ -22,7 +22,7 @@ func (s *trackedState) mayExceedShare(id region.ServiceID) bool {
 
 // chooseBeyondShare chooses one instance that only its service's share keeps waiting, if no other
 // service has a use for what the share leaves. Under a limit of 2, one hung start would otherwise
-// stall its service permanently.
+// stall its service permanently. A service with a ready instance needs only that this pass has chosen nothing else.
 func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 	exceptions := &s.wave.shareExceptions
 	if len(exceptions.instances) == 0 || s.timelyCount > 0 {
@@ -36,10 +36,11 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 	isNeeded := s.findNeededResources()
 	for _, id := range exceptions.instances {
 		service, tracked := s.plan.Instances[id].Service, &s.instances[id]
-		isAllowed := s.mayExceedShare(service) && s.services[service].isGateOpen && !tracked.isProposed && tracked.backoffGeneration == 0 &&
+		hasReadyInstance := s.state.ReadySet().CountReady(service) > 0
+		isAllowed := (hasReadyInstance || s.mayExceedShare(service)) && s.services[service].isGateOpen && !tracked.isProposed && tracked.backoffGeneration == 0 &&
 			!s.IsLeftOut(id) && s.state.CheckStart(id).Reason == ledger.ReasonNone && s.respectsReservations(id)
 		for needed := range s.shares.listClaims(id, startingCondition) {
-			isAllowed = isAllowed && (!isNeeded.Test(uint(needed.resource)) || !s.shares.isExceeded(s.plan.Instances[id], needed, true))
+			isAllowed = isAllowed && (hasReadyInstance || !isNeeded.Test(uint(needed.resource)) || !s.shares.isExceeded(s.plan.Instances[id], needed, true))
 		}
 		if isAllowed {
 			s.chooseInstance(id)
@@ -48,7 +49,7 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 	}
 }
 
-// shareExceptions holds deferred instances of services with mayExceedShare.
+// shareExceptions holds deferred instances of services with mayExceedShare, and those that findLastQuarter refuses.
 type shareExceptions struct {
 	throttle
 	instances []region.InstanceID

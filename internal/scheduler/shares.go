@@ -43,7 +43,6 @@ type shares struct {
 	// The unproven starts are split, because one map over all of them misses the CPU cache.
 	unprovenByService []map[resourceID]int64 // domains and dependencies; nil until getUnproven needs it
 	unprovenByMachine [][]region.ServiceID   // one element per start
-	startCounts       []map[resourceID]int32 // by service; nil until countStarts needs it
 }
 
 func newShares(state *ledger.State, instances []trackedInstance) *shares {
@@ -60,7 +59,6 @@ func newShares(state *ledger.State, instances []trackedInstance) *shares {
 
 		unprovenByService: make([]map[resourceID]int64, len(compiled.Services)),
 		unprovenByMachine: make([][]region.ServiceID, len(compiled.Machines)),
-		startCounts:       make([]map[resourceID]int32, len(compiled.Services)),
 	}
 }
 
@@ -107,7 +105,6 @@ func (s *shares) add(id region.InstanceID, counted condition, sign int64) {
 			s.transient[domain] += surge
 		}
 	}
-	s.addStart(id, counted, int32(sign))
 	isStuck := counted.isOverdue || !counted.isConfirmed
 	if !isStuck && !counted.isUnproven {
 		return
@@ -185,22 +182,17 @@ func (s *shares) fitsAfterTimelyStarts(id region.InstanceID) bool {
 // to others, should the service hang.
 //
 // A service with no ready instance takes three quarters of what other suspect starts have left,
-// and at least one start. Until nothing in the region progresses, any other service leaves the last quarter,
-// and one with overdue starts stops while stuck starts hold three quarters. A group is exempt: it needs its members.
+// and at least one start. A service with overdue starts stops while stuck starts hold three
+// quarters, until nothing else in the region progresses. A group is exempt: it needs its members.
 func (s *Scheduler) findExceededShare(id region.InstanceID) resourceKind {
 	service := s.plan.Instances[id].Service
 	isUnproven := s.state.ReadySet().CountReady(service) == 0
-	if !isUnproven && s.timelyCount == 0 || s.plan.Services[service].StartTogether != manifest.TogetherNone {
+	isStraggling := s.services[service].overdueCount > 0 && s.timelyCount > 0
+	if !isUnproven && !isStraggling || s.plan.Services[service].StartTogether != manifest.TogetherNone {
 		return noResource
 	}
 	for needed := range s.shares.listClaims(id, startingCondition) {
-		var isExceeded bool
-		if isUnproven {
-			isExceeded = s.shares.isExceeded(s.plan.Instances[id], needed, true) && !s.isSoleUser(service, needed.resource)
-		} else {
-			isExceeded = s.services[service].overdueCount > 0 && s.shares.isExceeded(s.plan.Instances[id], needed, false) || s.takesLastQuarter(id, needed)
-		}
-		if isExceeded {
+		if s.shares.isExceeded(s.plan.Instances[id], needed, isUnproven) && (!isUnproven || !s.isSoleUser(service, needed.resource)) {
 			return needed.kind
 		}
 	}

@@ -93,8 +93,9 @@ type trackedService struct {
 	quota           int32 // the activeCount that its dependents and serving should wait for
 	ranks           taskRanks
 	urgentRetries   []region.InstanceID
-	lossGeneration  region.Generation // in which it last fell below min_ready
-	groupPass       uint64            // the last pass that tried it as a group
+	lossGeneration  region.Generation               // in which it last fell below min_ready
+	groupPass       uint64                          // the last pass that tried it as a group
+	domainCounts    map[region.DomainID]localCounts // nil until countInDomain needs it
 
 	exceedsMachineLimits bool // set for groups only
 }
@@ -197,6 +198,7 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 }
 
 func (s *trackedState) countCondition(id region.InstanceID, counted condition, sign int32) {
+	s.addToDomainCounts(id, counted, sign)
 	if !counted.phase.DrawsStartWatts() || counted.isUnpowered {
 		return
 	}

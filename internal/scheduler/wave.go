@@ -163,7 +163,11 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		return
 	}
 	exceeded := s.findExceededShare(id)
-	if exceeded != noResource && s.mayExceedShare(s.plan.Instances[id].Service) {
+	isException := s.mayExceedShare(s.plan.Instances[id].Service)
+	if exceeded == noResource {
+		exceeded, isException = s.findLastQuarter(id), s.timelyCount == 0
+	}
+	if exceeded != noResource && isException {
 		s.wave.shareExceptions.instances = append(s.wave.shareExceptions.instances, id)
 	}
 	switch {

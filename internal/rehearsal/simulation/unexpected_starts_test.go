@@ -100,6 +100,15 @@ func TestOnlyOrderThatFitsSurvivesFaultsElsewhere(t *testing.T) {
 	}
 }
 
+// The group runs when m4 yields, and fits again only ahead of app.
+func TestGroupThatRanAtAYieldKeepsItsWholeSurgeAfterAPowerCut(t *testing.T) {
+	expectReadyInstances(t, inputs{
+		boot: "m4,never", faults: "{at: 15m, action: power_cut, machine: m1, for: 10s}, {at: 15m, action: power_cut, machine: m2, for: 2m}",
+		manifest: formatRack(135) + `
+  - {name: group, start_together: true, min_ready: 3, start_watts: 45, run_watts: 15, machines: [m1, m1, m2]}
+  - {name: app, priority: 0, start_watts: 75, run_watts: 15, machines: [m1]}`}, "group/0", "app/0")
+}
+
 func TestLastMachineToBootKeepsItsReservationAfterAPowerCutOfItsDomain(t *testing.T) {
 	runToRecovery(t, inputs{
 		faults: "{at: 300s, action: power_cut, machine: m1, for: 10s}, {at: 300s, action: power_cut, machine: m2, for: 3m}",
