@@ -160,3 +160,18 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A soft edge with machine scope was timed for the whole region](large-04-machine-scope-soft-edges.md)
 - [A move gave an instance a sibling's data directory](plans-70-move-takes-sibling-directory.md)
 - [A reused row lost the record of its data directory](plans-71-row-reuse-loses-directory.md)
+- [A start was preempted during a pause](scheduler-14-preemption-in-pause.md)
+- [A start that never came kept its reservation](scheduler-06-reservation-without-start.md)
+- [A lowered budget left out the dependents of a running service](scheduler-08-lowered-budget.md)
+- [A dead machine or a shortage discarded the only order that fits](large-01-complete-order-discarded.md)
+- [Beside a dead machine, a domain restarted in an order that did not fit](large-02-domain-restart-order.md)
+- [The last machine of a domain to boot lost its reservation](large-07-last-machine-to-boot.md)
+- [A late machine with several instances lost its reservation](large-06-late-machine-reserve.md)
+- [Retries of a hanging service starved a larger start](large-03-overdue-retries.md)
+- [The start that a machine keeps for priority 0 starved all others](large-05-kept-start.md)
+- [A service that was ready elsewhere took a domain's whole headroom](large-08-share-by-domain.md)
+- [A large region left power idle for a dependency that could never start](large-10-withholding.md)
+- [Beside a hung start, a free start was never used](scheduler-16-free-start.md)
+- [A rejected grant of a replacement left its machine parked](scheduler-07-rejected-replacement-grant.md)
+- [A soft dependency on an unheard machine had no timeout](scheduler-20-unheard-soft-dependency.md)
+- [An instance with a used `max_attempts` of 1 or 2 did not count as failed](scheduler-05-exhausted-is-failed.md)
