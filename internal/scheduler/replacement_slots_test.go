@@ -7,6 +7,8 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 // newSingleHostLeader returns a leader that has lost m1. Only m2, with maxStarts, can host a replacement.
@@ -54,4 +56,24 @@ func TestMachineWithAnOverdueReplacementKeepsNoStart(t *testing.T) {
 	l.expectStarting(startCounts{})
 	l.advanceTime(3 * time.Minute)
 	l.expectStarting(startCounts{"unrelated": 1})
+}
+
+// The replacement of web waits for db, and can never fit. It must leave room for the replacement of db.
+func TestReplacementThatCannotFitReservesNoPower(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, "  replace_after: 1s\n"+fiveMachines+`services:
+  - {name: db, replace: always, start_watts: 10, machines: [m2]}
+  - {name: web, replace: always, start_watts: 800, depends_on: [db], machines: [m1]}
+  - {name: filler, start_watts: 300, run_watts: 300, machines: [m5]}`)
+	l.applyBatch(ledger.Batch{Wave: ledger.Wave{Generation: l.state.Generation(), Instances: l.plan.GetService(regiontest.FindInstance(l.plan, "filler/0")).Instances}})
+	l.suspendMachines(0)
+	l.advanceTime(5 * time.Second)
+	web := region.NewReplacementID(regiontest.FindInstance(l.plan, "web/0"), 1)
+	l.applyBatch(ledger.Batch{Replacements: ledger.ReplacementCommands{Creations: []plan.Replacement{{ID: web, Machine: 2}}}})
+	l.advanceTime(time.Second)
+	if !l.state.HasReplacement(web) {
+		t.Fatal("web has no replacement")
+	}
+	if surge := l.sumUnmetDemands(l.now)[0][l.plan.GetService(web.Original()).EffectivePriority].maxSurge; surge >= 800*region.Watt {
+		t.Errorf("the unmet demand has a surge of %v W, expected none for the replacement of web", surge)
+	}
 }

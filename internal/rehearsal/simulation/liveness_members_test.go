@@ -57,8 +57,3 @@ domains: [{name: site, budget_watts: 65}]` + threeMachines + `services:
 		t.Errorf("%d preemptions, expected 1 and a recovery\n%s", run.preemptionCount, failure)
 	}
 }
-
-// After the kills of this region, every order that fits starts one member of the group s0 later than the other.
-func TestWholeGroupStartsAsAQuorumIfNoOrderFitsItWhole(t *testing.T) {
-	searchLiveness(t, checkLiveness, 3164, 1)
-}

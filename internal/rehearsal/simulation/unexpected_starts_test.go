@@ -10,7 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
-// m1 and m2 are in rack, whose budget is the parameter. m3 and m4 are in other, which has ample power.
+// m1 and m2 are in rack, whose budget is the parameter. other has ample power, and enough machines that a power cut of rack is no outage of the region.
 const rackFormat = `
 domains: [{name: rack, budget_watts: %d}, {name: other, budget_watts: 10000}, {name: third, budget_watts: 10}]
 machines:
@@ -19,6 +19,8 @@ machines:
   - {name: m3, address: 127.1.0.3, domain: other}
   - {name: m4, address: 127.1.0.4, domain: other}
   - {name: m5, address: 127.1.0.5, domain: third}
+  - {name: m6, address: 127.1.0.6, domain: other}
+  - {name: m7, address: 127.1.0.7, domain: other}
 services:`
 
 func formatRack(budgetWatts int) string { return fmt.Sprintf(rackFormat, budgetWatts) }

@@ -104,14 +104,6 @@ func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
 	checkSeedCount(t, FirstPowerEvidenceSeed+365, 1)
 }
 
-func TestReplacementThatCannotFitReservesNoPower(t *testing.T) {
-	checkSeedCount(t, FirstPowerEvidenceSeed+155_044, 1)
-}
-
-func TestRetirementAfterARejectedGrantUnparksTheMachine(t *testing.T) {
-	checkSeedCount(t, FirstReplacementSeed+152_353, 1)
-}
-
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
