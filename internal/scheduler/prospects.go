@@ -29,22 +29,27 @@ func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
 		return startExpected
 	case record.IsExhausted(state.Plan().GetService(id).MaxAttempts) || record.Phase == region.PhaseIdle && record.HasGrantHold():
 		return startImpossible
-	case record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff:
+	case hasMaxBackoff(record):
 		return startUnlikely
 	default:
 		return startExpected
 	}
 }
 
+func hasMaxBackoff(record ledger.Instance) bool {
+	return record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff
+}
+
 // prospects passes the prospect of each instance on to its hard dependents. It is valid until the state changes.
 type prospects struct {
 	state           *ledger.State
 	gates, services map[region.ServiceID]prospect
+	worstInstances  map[region.ServiceID]prospect // spares most services their entries in localServices
 	localServices   map[localService]prospect
 }
 
 func newProspects(state *ledger.State) *prospects {
-	return &prospects{state, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[localService]prospect{}}
+	return &prospects{state, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[localService]prospect{}}
 }
 
 func getCached[K comparable](cache map[K]prospect, key K, compute func(K) prospect) prospect {
@@ -64,15 +69,23 @@ func (p *prospects) judgeInstance(id region.InstanceID) prospect {
 		return worst
 	}
 	for _, edgeID := range p.state.ListLocalEdges(placement.Service) {
-		if edge := compiled.Edges[edgeID]; !edge.Soft {
+		if edge := compiled.Edges[edgeID]; !edge.Soft && getCached(p.worstInstances, edge.To, p.judgeAllInstances) != startExpected {
 			worst = max(worst, getCached(p.localServices, localService{edge.To, placement.Machine}, p.judgeLocalService))
 		}
 	}
 	return max(worst, getCached(p.gates, placement.Service, p.judgeGate))
 }
 
-func (p *prospects) judgeLocalService(local localService) (worst prospect) {
-	for _, id := range p.state.Plan().ListLocalInstances(local.machine, local.service) {
+func (p *prospects) judgeAllInstances(service region.ServiceID) prospect {
+	return p.findWorst(p.state.Plan().Services[service].Instances)
+}
+
+func (p *prospects) judgeLocalService(local localService) prospect {
+	return p.findWorst(p.state.Plan().ListLocalInstances(local.machine, local.service))
+}
+
+func (p *prospects) findWorst(instances []region.InstanceID) (worst prospect) {
+	for _, id := range instances {
 		worst = max(worst, p.judgeInstance(id))
 	}
 	return worst
@@ -100,7 +113,7 @@ func (p *prospects) judgeService(id region.ServiceID) prospect {
 		for _, replacement := range p.state.ListServiceReplacements(id) {
 			switch record := p.state.GetInstance(replacement); {
 			case record.IsExhausted(service.MaxAttempts) || record.IsHeld():
-			case record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff:
+			case hasMaxBackoff(record):
 				counts[startUnlikely]++
 			case record.Phase == region.PhaseIdle:
 				counts[getCached(p.gates, id, p.judgeGate)]++

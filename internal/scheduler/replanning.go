@@ -23,6 +23,7 @@ type reservationState struct {
 	budgets         []region.Milliwatts // those that the reservations and the bottleneck rest on
 	rebuildTime     clock.Instant       // of the reservations
 	nextRebuildTime clock.Instant       // the earliest that requestRebuild allows
+	resumeTime      clock.Instant       // no pass precedes it, because the sequence omits instances whose hold has ended
 	hasNewBudgets   bool                // or a new min_ready, since the last rebuild
 	yieldedCount    uint                // of the machines, at the last rebuild
 }
@@ -33,7 +34,7 @@ func (s *reservationState) requestRebuild(now clock.Instant) {
 }
 
 // observeOutlook has the sequence rebuilt if a change of an instance contradicts what it rests on.
-func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceID) {
+func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceID, wasHeld bool) {
 	r, tracked, judged := s.reservations, &s.instances[id], judgeRecord(s.state, id)
 	isJudgedAnew := judged != tracked.prospect
 	tracked.prospect = judged
@@ -42,6 +43,9 @@ func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceI
 	case isJudgedAnew:
 		s.yield.isNew = true // a replacement may yet serve its dependents
 		s.requestRebuild(now)
+		if wasHeld && judged == startExpected {
+			s.resumeTime = s.rebuildTime
+		}
 	case isIdle && r.outlook.hasPower(id) && (r.isShort || r.cold.isShort || r.outlook.hasUnexpected),
 		isIdle && !s.IsLeftOut(id) && s.mayExceedStartLimits(s.plan.Instances[id].Service),
 		!isIdle && tracked.isConfirmed && judged == startExpected && s.IsLeftOut(id):
@@ -97,7 +101,7 @@ func (s *Scheduler) rebuildDueReservations(now clock.Instant) {
 		known.cold = previous.cold
 	}
 	s.reservations, s.rebuildTime, s.needsPass = previous.rebuild(s.yield, known), clock.Never, true
-	s.yieldedCount, s.hasNewBudgets = s.yield.machines.Count(), false
+	s.yieldedCount, s.hasNewBudgets, s.resumeTime = s.yield.machines.Count(), false, 0
 	s.placeAfterYield(now)
 	if !previous.isBinding() && !s.reservations.isBinding() {
 		return

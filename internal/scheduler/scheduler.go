@@ -235,9 +235,9 @@ func (s *Scheduler) GetDeadline() clock.Instant {
 
 func (s *Scheduler) getPassDeadline() clock.Instant {
 	if s.needsPass {
-		return s.pacing.getNextPassTime()
+		return max(s.pacing.getNextPassTime(), s.resumeTime)
 	}
-	return max(s.pacing.getNextPassTime(),
+	return max(s.pacing.getNextPassTime(), s.resumeTime,
 		min(s.wave.deferrals.getDeadline(), s.wave.shareExceptions.getDeadline(), s.wave.soleUsers.getDeadline(),
 			s.retries.throttle.getDeadline(), s.ranker.getDeadline(), s.preparer.getPassDeadline()))
 }

@@ -122,8 +122,9 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	if tracked.isSampled && (!isStarting || !s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine)) {
 		s.endSample(id, record.Phase.IsReady())
 	}
+	wasHeld := tracked.isHeld
 	s.refreshCondition(id)
-	s.observeOutlook(now, id)
+	s.observeOutlook(now, id, wasHeld)
 	s.reservations.refreshSilence(id)
 	s.refreshCandidate(id)
 	s.observePreparation(now, id)
