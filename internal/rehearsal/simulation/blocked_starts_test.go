@@ -123,13 +123,15 @@ domains: [{name: site, budget_watts: 1000}]` + threeMachines + `services:
 	}
 }
 
-// disk/0 does not return, and app/0 holds the capacity or the share that app/1 needs. broken always has a use for the rest.
+// disk/0 does not return, and app/0 holds the capacity or the share that app/1 needs. absent always has a use for the rest.
 func TestBlockedStartIsPreemptedForItsSibling(t *testing.T) {
 	for fields, readyCount := range map[string]int{
 		"max_starts: 1, machines: [m1, m2]": 1, "start_watts: 40, machines: [m1, m2]": 1, "start_watts: 60, machines: [m1, m2, m3]": 2,
 	} {
-		runTraced(t, inputs{boot: "m2,60", durations: "broken,0,5,always", faults: "{at: 40s, action: kill_instance, service: disk, index: 0}", manifest: `
-domains: [{name: site, budget_watts: 100}]` + threeMachines + `services:
+		runTraced(t, inputs{boot: "m2,60\nm4,never", durations: "broken,0,5,always", faults: "{at: 40s, action: kill_instance, service: disk, index: 0}", manifest: `
+domains: [{name: site, budget_watts: 100}]` + threeMachines + `  - {name: m4, address: 127.1.0.4, domain: site}
+services:
+  - {name: absent, machines: [m4]}
   - {name: broken, machines: [m3]}
   - {name: disk, min_ready: 1, max_attempts: 1, machines: [m1, m2]}
   - {name: app, ` + fields + `, depends_on: [{service: disk, scope: machine}]}`}.loadConfig(t)).expectReadyCounts(map[string]int{"app": readyCount})

@@ -90,8 +90,9 @@ func TestOnlyOrderThatFitsSurvivesFaultsElsewhere(t *testing.T) {
 	for name, files := range map[string]inputs{
 		"a dead machine": {manifest: services, boot: "m4,never", faults: "{at: 12m, action: kill_leader, for: 1s}"},
 		"a shortage":     {manifest: quick + "\n  - {name: extra, start_watts: 10, run_watts: 10, machines: [m5, m5]}"},
+		// With more than 64 instances to start, no search for another order corrects the sequence.
 		"a dead machine, and then a power cut of the domain": {
-			manifest: quick, boot: "m4,never",
+			boot: "m4,never", manifest: strings.ReplaceAll(quick, "run_watts", "priority: 0, run_watts") + "\n  - {name: filler, start_watts: 0, machines: " + repeatMachines("m1", 70) + "}",
 			faults: "{at: 15m, action: power_cut, machine: m1, for: 2m}, {at: 15m, action: power_cut, machine: m2, for: 20s}",
 		},
 	} {

@@ -6,7 +6,7 @@ var orderMutations = []mutation{
 	{
 		regression, "dependency_unblocks_spared_start", "scheduler/obstructing_starts.go",
 		" && record.WasPreempted() && !record.IsPreempting()",
-		" && false",
+		" && record.WasPreempted() && false",
 		"rehearsal/simulation.TestDependencyWaitsUntilAnObstructingStartCanBePreemptedAgain",
 	},
 	{
