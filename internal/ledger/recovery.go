@@ -132,6 +132,11 @@ func (s *State) releaseWorstCase(id region.MachineID) {
 		s.unaccountedCount--
 		s.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
+		if s.unaccountedCount == 0 { // what must not run twice has waited for this on every machine
+			for machine := range region.MachineID(len(s.machines)) {
+				s.changes.Grantable = append(s.changes.Grantable, machine)
+			}
+		}
 		for _, instance := range s.plan.Machines[id].Instances {
 			s.ready.SetRecorded(instance, s.mayBeReady(instance))
 			s.changes.Records = append(s.changes.Records, instance)

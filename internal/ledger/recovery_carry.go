@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -19,7 +18,7 @@ import (
 func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 	lost.applyVersion(&Batch{})
 	s.watermark, s.chronology, s.events, s.sync.Peaks = lost.watermark, lost.chronology, lost.events, lost.sync.Peaks
-	s.archivedRequests, s.stopRecords.regionIndex = lost.archivedRequests, lost.stopRecords.regionIndex
+	s.archivedRequests = lost.archivedRequests
 	if versions := lost.plans.versions; lost.plan.Revision == compiled.Revision {
 		s.sync, s.plans.versions = lost.sync, versions[:max(0, len(versions)-1)] // KeepAppliedPlan adds the last
 	}
@@ -41,8 +40,6 @@ func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 
 func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.MachineID) {
 	s.machines[machine].BootID, s.machines[machine].BootIndex = lost.machines[machine].BootID, lost.machines[machine].BootIndex
-	// Carried stop orders count as the oldest, so a reboot ends them. The pause of KeepRestrictions covers that case.
-	s.machines[machine].stopIndex = min(lost.machines[machine].stopIndex, 1)
 	hasDomain := func(id region.DomainID) bool { return compiled.HasDomain(id, lost.plan.Domains[id].Name) }
 	for _, id := range lost.ListHosted(machine) {
 		if !compiled.HasSameInstance(lost.plan, id) {
@@ -55,7 +52,7 @@ func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.
 		if former.LaunchChangeCount != present.LaunchChangeCount {
 			record.Failures = 0
 		}
-		record.Hold &^= HoldCaller | lastingHolds
+		record.Hold &^= HoldCaller | HoldGrants | lastingHolds
 		if record.Phase == region.PhaseObserved {
 			record.Phase = region.PhaseIdle
 		}
@@ -67,9 +64,6 @@ func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.
 			continue
 		}
 		s.instances[id] = record
-		if lost.stopRecords.getIndex(id) == revocableExpiry {
-			s.setStopIndex(id, revocableExpiry)
-		}
 		if open, isOpen := lost.preparations.open[id]; len(s.preparations.states) > 0 && (!isOpen || hasDomain(open.domain)) {
 			s.preparations.states[id] = lost.GetPreparation(id)
 			if isOpen {
@@ -177,16 +171,3 @@ func (s *Snapshot) PauseForLostHolds(compiled *plan.Plan) {
 
 // BeginsPaused reports whether the ledger of a recovery snapshot gives no grant until it is resumed.
 func (s *Snapshot) BeginsPaused() bool { return s.isPaused }
-
-// KeepPermissions carries the records that allow starts: waivers, lowered min_ready, and the fences of silentMachines.
-// An outdated one would be unsafe, so lost must have the snapshot's plan and every committed entry.
-func (s *Snapshot) KeepPermissions(lost *State, silentMachines []region.MachineID) *Snapshot {
-	s.waivers, s.waivedMachines, s.lowered = slices.Clone(lost.waivers), lost.waivedMachines, maps.Clone(lost.lowered)
-	for _, id := range silentMachines {
-		if former, machine := &lost.machines[id], &s.machines[id]; former.IsFenced {
-			machine.Status, machine.IsUnaccounted, machine.Registration = StatusAbsent, false, s.index
-			machine.IsFenced, machine.MayBeLate, machine.StaysOff = true, former.MayBeLate, former.StaysOff
-		}
-	}
-	return s
-}

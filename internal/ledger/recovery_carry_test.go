@@ -14,19 +14,21 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                         "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver stopRecords archivedRequests",
-			"carried if no entry is missing":  "waivers waivedMachines lowered",
-			"belongs to the new epoch":        "index term termIndex generation version recentWaivers",
-			"ends with standby":               "isStandby downtime automaticHandoverIndex",
-			"reported after the registration": "unplannedCallers",
+			"carried":                            "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests",
+			"replaced by a pause":                "stopRecords",
+			"may be outdated and permits starts": "waivers waivedMachines lowered",
+			"belongs to the new epoch":           "index term termIndex generation version recentWaivers",
+			"ends with standby":                  "isStandby downtime automaticHandoverIndex",
+			"reported after the registration":    "unplannedCallers",
 		},
 		reflect.TypeFor[Machine](): {
-			"carried":                         "BootID BootIndex Owner stopIndex",
-			"carried if no entry is missing":  "IsFenced MayBeLate StaysOff",
-			"belongs to the new epoch":        "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce",
-			"ends with standby":               "GateSurge",
-			"reported after the registration": "IsAtGate",
-			"may be outdated and frees power": "IsUnpowered presentBoot previousBoots",
+			"carried":                            "BootID BootIndex Owner",
+			"replaced by a pause":                "stopIndex",
+			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff",
+			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce",
+			"ends with standby":                  "GateSurge",
+			"reported after the registration":    "IsAtGate",
+			"may be outdated and frees power":    "IsUnpowered presentBoot previousBoots",
 		},
 		reflect.TypeFor[Instance]():           {"carried": "Generation Failures Phase Hold"},
 		reflect.TypeFor[replacement]():        {"carried": "Instance machine charge"},
@@ -147,17 +149,32 @@ func TestRecoveryWithoutLogPausesIfAnInstanceMayBeRetired(t *testing.T) {
 	}
 }
 
-func TestCarriedFenceStopsNothingOfALaterBoot(t *testing.T) {
+// P3: the sources may be backups from before the machine's return.
+func TestRecoveryCarriesNoFence(t *testing.T) {
 	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1]}]`)
-	l.startInstance("db/0")
-	restarted := l.buildState("db/0", region.PhaseRunning)
-	restarted.Generation++
 	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
 	l.submitControl(ActionFence, "m1")
-	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State).KeepPermissions(l.State, []region.MachineID{m1, m2}))
-	if !l.machines[m1].IsFenced || l.unaccountedCount != 1 || len(l.Events()) != 1 {
-		t.Fatalf("m1 is %+v and the events are %v, expected the fence and its event", l.machines[m1], l.Events())
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	if l.machines[m1].IsFenced || l.unaccountedCount != 2 || len(l.Events()) != 1 {
+		t.Fatalf("m1 is %+v and the events are %v, expected an unaccounted machine and the event of its fence", l.machines[m1], l.Events())
 	}
-	l.registerAgent(m1, "second", restarted)
-	l.expectStops("")
+}
+
+func TestResumeAfterRecoveryEndsTheLostStops(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, machines: [m1]}]`)
+	l.submitControl(ActionStop, "db")
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	l.registerAfterRecovery()
+	l.expectWave("db/0", ReasonPaused)
+	l.submitControl(ActionResume, "region")
+	l.expectWave("db/0")
+}
+
+func TestLastAccountedMachineWakesTheOthers(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: db, replace: after_fence, machines: [m1]}]`)
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	l.registerAgent(m1, "second")
+	if l.registerAgent(m2, "second"); !slices.Contains(l.changes.Grantable, m1) {
+		t.Fatalf("the machines that may have become grantable are %v, expected m1 among them", l.changes.Grantable)
+	}
 }

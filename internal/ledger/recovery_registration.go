@@ -6,15 +6,7 @@ import "lumen.example/lumen.git/internal/base/region"
 // the lost ledger that the inventory shows to be outdated. It reports whether the others are of the present boot.
 func (s *State) reconcileCarriedRecords(registration *Registration) (continuesLostBoot bool) {
 	id, machine := registration.Machine, &s.machines[registration.Machine]
-	if !s.HasRules(Version3) {
-		return false
-	}
-	if machine.IsFenced && machine.Registration == s.index.Epoch().GetBaseIndex() && machine.BootID != registration.BootID {
-		// The fence was true. What the machine runs, the lost ledger has granted since.
-		s.setFenced(id, false)
-		s.refuteStayOff(id)
-	}
-	if !machine.IsUnaccounted {
+	if !s.HasRules(Version3) || !machine.IsUnaccounted {
 		return false
 	}
 	generations := make(map[region.InstanceID]region.Generation, len(registration.Inventory))
@@ -34,9 +26,6 @@ func (s *State) reconcileCarriedRecords(registration *Registration) (continuesLo
 	for _, instance := range s.ListHosted(id) {
 		switch record := s.GetInstance(instance); {
 		case generations[instance] > record.Generation:
-			if index := s.stopRecords.getIndex(instance); index == 0 || index == revocableExpiry { // the order is of the lost ledger
-				s.releaseInstance(instance)
-			}
 			s.setInstance(instance, Instance{Generation: record.Generation})
 		case generations[instance] < record.Generation && record.Phase.IsOpen():
 			s.setInstance(instance, advanceInstance(record, region.PhaseReturned))

@@ -175,3 +175,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A rejected grant of a replacement left its machine parked](scheduler-07-rejected-replacement-grant.md)
 - [A soft dependency on an unheard machine had no timeout](scheduler-20-unheard-soft-dependency.md)
 - [An instance with a used `max_attempts` of 1 or 2 did not count as failed](scheduler-05-exhausted-is-failed.md)
+- [A stop outlasted lumen recover and lumen resume](repair-70-stop-outlasts-resume.md)
+- [lumen recover from backups reinstated a fence that had ended](repair-71-ended-fence.md)
+- [After lumen recover an after_fence instance never started](repair-72-stall-after-recover.md)

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
@@ -34,9 +33,6 @@ func (r *Recovery) readLogs() error {
 			return err
 		}
 		r.logs = append(r.logs, logs...)
-		if id, isKnown := r.sourceNodes[path]; isKnown && len(logs) == 1 && logs[0].Damage == nil && logs[0].GetLastIndex() > max(firstSnapshotIndex, id.Epoch().GetBaseIndex()) {
-			r.intactNodes = append(r.intactNodes, id)
-		}
 		// The copy is of a committed activation, so it goes before an uncommitted one of the same version.
 		bundle, err := (&datadir.Directory{Path: path}).ReadAppliedPlan()
 		if errors.Is(err, diskformat.ErrVersion) {
@@ -132,11 +128,4 @@ func (r *Recovery) adoptPlan(stored *ledger.StoredPlan) error {
 func (r *Recovery) lacksEntries() bool {
 	return r.lostState.Term() == 0 && r.lostState.Index().Epoch() == 0 || len(r.partialStates) > 0 ||
 		r.lostState.Plan().Revision != r.plan.Revision || r.survey.PlanVersion > r.plan.Revision.Version()
-}
-
-// hasAllEntries reports whether the sources have the intact logs of a majority of the nodes, and so every committed entry.
-func (r *Recovery) hasAllEntries() bool {
-	members := r.lostMembership.Members
-	missing := slices.DeleteFunc(slices.Clone(members), func(member client.Member) bool { return slices.Contains(r.intactNodes, region.NodeID(member.ID)) })
-	return 2*len(missing) < len(members) && !r.lacksEntries()
 }

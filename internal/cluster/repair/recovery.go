@@ -54,9 +54,7 @@ type Recovery struct {
 	lostEpoch region.Epoch
 	// lostMembership is the newest that a source, an agent or a node holds.
 	lostMembership client.Membership
-	sourceNodes    map[string]region.NodeID // by directory
-	intactNodes    []region.NodeID          // the sources whose log has entries and no damage
-	trust          pki.Trust                // of the sources; Index is that of RootsPEM
+	trust          pki.Trust // of the sources; Index is that of RootsPEM
 	logs           []consensus.StoredLog
 	lastIndex      region.LedgerIndex // the highest in logs
 	lostState      *ledger.State      // the newest that a log without a gap gives
@@ -77,7 +75,7 @@ func PrepareRecovery(ctx context.Context, config RecoveryConfig) (*Recovery, err
 	if err := datadir.CheckAbsent(config.OutputDirectory); err != nil {
 		return nil, err
 	}
-	r := &Recovery{RecoveryConfig: config, sourceNodes: map[string]region.NodeID{}}
+	r := &Recovery{RecoveryConfig: config}
 	if err := r.readNodeFiles(); err != nil {
 		return nil, err
 	}
@@ -128,10 +126,6 @@ func (r *Recovery) buildSnapshot(epoch region.Epoch) *ledger.Snapshot {
 	}
 	if r.lacksEntries() {
 		snapshot.PauseForLostHolds(r.plan)
-	} else if r.hasAllEntries() {
-		snapshot.KeepPermissions(r.lostState, slices.DeleteFunc(slices.Clone(r.surveyedMachines), func(id region.MachineID) bool {
-			return slices.Contains(r.survey.AnsweringMachines, id)
-		}))
 	}
 	return snapshot
 }
@@ -176,7 +170,7 @@ func (r *Recovery) readNodeFiles() error {
 		if !isNode || directory.Config.Fingerprint != r.cluster.Fingerprint {
 			return fmt.Errorf("%s belongs to %s, expected a ledger node of cluster %s", directory.Path, directory.Config.Identity, r.cluster.Fingerprint)
 		}
-		r.lostEpoch, r.sourceNodes[directory.Path] = max(r.lostEpoch, id.Epoch()), id
+		r.lostEpoch = max(r.lostEpoch, id.Epoch())
 		if stored, err := directory.ReadMembership(); err == nil {
 			r.noteMembership(stored)
 		}

@@ -76,17 +76,11 @@ func (r *Recovery) DescribeLosses() string {
 What may be lost:
   Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
   Stop orders, holds of retired instances, handovers, events and counts of failed attempts after index %d.
-%sGrants and ready records are rebuilt from the agents. Running instances keep running.
+  All fences, waivers and lowered min_ready, which may be outdated. lumen events lists them; repeat those that still hold.
+Grants and ready records are rebuilt from the agents. Running instances keep running.
 Locked out permanently: %s, and every earlier node.
-`, r.lastIndex, r.lostState.Index(), r.describeLostPermissions(), joinNames(r.Operator.GetMembership().Members))
+`, r.lastIndex, r.lostState.Index(), joinNames(r.Operator.GetMembership().Members))
 	return text.String()
-}
-
-func (r *Recovery) describeLostPermissions() string {
-	if r.hasAllEntries() {
-		return ""
-	}
-	return "  All fences, waivers and lowered min_ready. Without the intact logs of a majority of the nodes, they may be outdated.\n"
 }
 
 // DescribeNextSteps returns what the operator must do after Commit.
