@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs random stops, starts, plan changes and faults, and checks the instances' own start events against CT4, HA7 and G5.
 
-Environment: SEEDS (comma-separated; 1), STEP_COUNT (40), NODE_COUNT (3). It needs $LUMEN.
+Environment: SEEDS (comma-separated; 1), STEP_COUNT (40), LEDGER_SIZE (3). It needs $LUMEN.
 """
 import functools
 import random
@@ -156,5 +156,5 @@ class ControlRun:
 
 
 if __name__ == "__main__":
-    set_node_count(int(os.environ.get("NODE_COUNT", 3)))
+    set_node_count(int(os.environ.get("LEDGER_SIZE", 3)))
     run_cases({f"seed{seed}": functools.partial(lambda cluster, seed: ControlRun(cluster, seed).run(), seed=int(seed)) for seed in os.environ.get("SEEDS", "1").split(",")})

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Repeats controls at every node while a minority of the nodes has faults, and checks the record against API2, BR4, CO1, CO2 and CO7.
 
-Environment: SEEDS (comma-separated; 1), ROUND_COUNT (12), NODE_COUNT (5), FAULTS (comma-separated; default all). It needs $LUMEN.
+Environment: SEEDS (comma-separated; 1), ROUND_COUNT (12), LEDGER_SIZE (5), FAULTS (comma-separated; default all). It needs $LUMEN.
 """
 import collections
 import random
@@ -135,5 +135,5 @@ class RequestRun:
 
 
 if __name__ == "__main__":
-    set_node_count(int(os.environ.get("NODE_COUNT", 5)))
+    set_node_count(int(os.environ.get("LEDGER_SIZE", 5)))
     run_cases({f"seed{seed}": functools.partial(lambda cluster, seed: RequestRun(cluster, seed).run(), seed=int(seed)) for seed in os.environ.get("SEEDS", "1").split(",")})
