@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 const (
 	// maxSpareCallers bounds the callers of one service that are kept without an instance. A deleted pod reports no exit.
 	maxSpareCallers = 128
+	// failedCallerLifetime is how long a caller is kept that lost its instance while it failed. It has probably been
+	// deleted, and a pod that never calls may get its address.
+	failedCallerLifetime = time.Hour
 	// searchGeneration separates the marker of a search's exec probe from those of the instance.
 	searchGeneration = math.MaxUint32
 )
@@ -24,11 +28,12 @@ const (
 // callerMatching gives the declared gated instances behind the open gate their callers. Pods come and go before the plan
 // follows, so callers are kept by service and ID, and matched again after each change (journal/gated-starts.md).
 type callerMatching struct {
-	passed     []CallerRecord         // oldest first
-	rows       []region.InstanceState // the argument of MatchCallers
-	hasRows    bool
-	isShadowed map[region.InstanceID]bool
-	isSearched map[string]bool // by service name
+	passed      []CallerRecord         // oldest first
+	rows        []region.InstanceState // the argument of MatchCallers
+	hasRows     bool
+	isShadowed  map[region.InstanceID]bool
+	isSearched  map[string]bool                // by service name
+	expiryTimes map[CallerRecord]clock.Instant // see failedCallerLifetime
 }
 
 // MatchCallers implements GatedRunner.
@@ -41,10 +46,13 @@ func (s *Supervisor) updateCallers(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	formerPassed, formerCallers, wasShadowed := slices.Clone(s.matching.passed), maps.Clone(s.observedCallers), s.matching.isShadowed
+	failingCallers := s.listFailingCallers()
+	s.matching.passed = slices.DeleteFunc(s.matching.passed, s.matching.hasExpired)
 	update()
 	if s.matching.hasRows {
 		s.keepCallersOfRemovedRows()
 		s.assignCallers()
+		s.updateExpiryTimes(failingCallers)
 		s.matching.isShadowed = s.findShadowedRows()
 		s.startSearches()
 	}
@@ -59,8 +67,47 @@ func (s *Supervisor) updateCallers(update func()) {
 	}
 }
 
+func (m *callerMatching) hasExpired(caller CallerRecord) bool {
+	expiryTime, isSet := m.expiryTimes[caller]
+	return isSet && clock.Now() >= expiryTime
+}
+
+// getRowCaller returns the caller that an instance stands for, or the zero value.
+func (s *Supervisor) getRowCaller(row region.InstanceState) CallerRecord {
+	if a := s.attempts[row.Instance]; a != nil && row.Phase.IsOpen() {
+		return a.gated.latest
+	}
+	return s.observedCallers[row.Instance]
+}
+
+func (s *Supervisor) listFailingCallers() (callers []CallerRecord) {
+	for _, row := range s.matching.rows {
+		if row.Phase == region.PhaseUnobserved || row.Phase.IsUnready() {
+			callers = append(callers, s.getRowCaller(row))
+		}
+	}
+	return callers
+}
+
+// updateExpiryTimes takes the callers that failed before the last match. Only those that are now spare ones expire.
+func (s *Supervisor) updateExpiryTimes(failingCallers []CallerRecord) {
+	expiryTimes := map[CallerRecord]clock.Instant{}
+	for _, caller := range s.matching.passed {
+		if expiryTime, isSet := s.matching.expiryTimes[caller]; isSet {
+			expiryTimes[caller] = expiryTime
+		} else if slices.Contains(failingCallers, caller) {
+			expiryTimes[caller] = clock.Now().Add(failedCallerLifetime)
+		}
+	}
+	for _, row := range s.matching.rows {
+		delete(expiryTimes, s.getRowCaller(row))
+	}
+	s.matching.expiryTimes = expiryTimes
+}
+
 // promoteCaller makes caller the newest, which gets the next free instance.
 func (s *Supervisor) promoteCaller(caller CallerRecord) {
+	delete(s.matching.expiryTimes, caller)
 	s.matching.passed = append(slices.DeleteFunc(s.matching.passed, caller.isSameCaller), caller)
 	if spares := s.listSpareCallers(caller.Service); len(spares) > maxSpareCallers {
 		s.matching.passed = slices.DeleteFunc(s.matching.passed, spares[len(spares)-1].isSameCaller)
@@ -96,16 +143,12 @@ func (s *Supervisor) findRow(id region.InstanceID) (region.InstanceState, bool) 
 func (s *Supervisor) listSpareCallers(service string) (spares []CallerRecord) {
 	isUsed := map[string]bool{}
 	for _, row := range s.matching.rows {
-		caller := s.observedCallers[row.Instance]
-		if a := s.attempts[row.Instance]; a != nil && row.Phase.IsOpen() {
-			caller = a.gated.latest
-		}
-		if strings.EqualFold(caller.Service, service) {
+		if caller := s.getRowCaller(row); strings.EqualFold(caller.Service, service) {
 			isUsed[caller.ID] = true
 		}
 	}
 	for _, caller := range slices.Backward(s.matching.passed) {
-		if strings.EqualFold(caller.Service, service) && !isUsed[caller.ID] {
+		if strings.EqualFold(caller.Service, service) && !isUsed[caller.ID] && !s.matching.hasExpired(caller) {
 			spares = append(spares, caller)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -126,4 +127,22 @@ func TestStaticPodWithoutAPortIsReadyBehindAClosedGate(t *testing.T) {
 	m.reopen()
 	m.Observe([]region.InstanceID{0})
 	m.expectGrantPhases(region.Grant{}, region.PhaseUnobserved, region.PhaseObserved)
+}
+
+// P5: a pod that never calls may get the address of a deleted one.
+func TestCallerThatLostItsInstanceWhileItFailedExpires(t *testing.T) {
+	t.Parallel()
+	m, deleted := newTestMachine(t, newPodSpec(1)), newDeletedPod("deleted")
+	m.reopen()
+	m.NotePassedCaller(deleted)
+	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseUnobserved)})
+	m.MatchCallers(nil)
+	m.mutex.Lock()
+	m.matching.expiryTimes[deleted] -= clock.Instant(failedCallerLifetime)
+	hadExpiryTime := m.matching.expiryTimes[deleted] > 0
+	m.mutex.Unlock()
+	m.MatchCallers([]region.InstanceState{{}})
+	if actual := m.getObservedID(0); actual != "" || !hadExpiryTime {
+		t.Fatalf("caller ID = %q with an expiry time: %t, expected none", actual, hadExpiryTime)
+	}
 }

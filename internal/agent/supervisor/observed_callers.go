@@ -22,7 +22,7 @@ type observedCallers struct {
 	Version int                                `json:"version"`
 	BootID  region.BootID                      `json:"boot_id"`
 	Callers map[region.InstanceID]CallerRecord `json:"callers"`
-	Passed  []CallerRecord                     `json:"passed,omitempty"`
+	Passed  []CallerRecord                     `json:"passed,omitempty"` // without those that are to expire
 }
 
 func (s *Supervisor) getObservedCallersPath() string {
@@ -53,7 +53,8 @@ func (s *Supervisor) writeObservedCallers() {
 			return
 		}
 		s.mutex.Lock()
-		content, _ := json.Marshal(observedCallers{recordVersion, s.config.BootID, s.observedCallers, s.matching.passed}) // plain data
+		passed := slices.DeleteFunc(slices.Clone(s.matching.passed), func(caller CallerRecord) bool { return s.matching.expiryTimes[caller] != 0 })
+		content, _ := json.Marshal(observedCallers{recordVersion, s.config.BootID, s.observedCallers, passed}) // plain data
 		s.mutex.Unlock()
 		if err := renameio.WriteFile(s.getObservedCallersPath(), content, fileMode); err != nil {
 			s.config.Logger.Warn("cannot save the addresses of callers", "error", err)
