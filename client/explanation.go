@@ -139,7 +139,7 @@ type Match struct {
 	Summary string `json:"summary"`
 }
 
-// CriticalPath is the chain of services that is predicted to finish last, dependencies first.
+// CriticalPath is the chain of services that would finish last with unlimited power, dependencies first.
 type CriticalPath struct {
 	Source
 	Steps []PathStep `json:"steps"`

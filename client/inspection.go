@@ -54,7 +54,7 @@ func (o *Operator) Search(ctx context.Context, query string) (*SearchResult, err
 	return queryNewestNode[SearchResult](ctx, o, "/v1/search?q="+url.QueryEscape(query))
 }
 
-// GetCriticalPath returns the chain of services that is predicted to finish last.
+// GetCriticalPath returns the chain of services that would finish last with unlimited power.
 func (o *Operator) GetCriticalPath(ctx context.Context) (*CriticalPath, error) {
 	return queryNewestNode[CriticalPath](ctx, o, "/v1/critical-path")
 }

@@ -19,7 +19,8 @@ import (
 
 const (
 	// statusTimeout bounds the wait for each node's status.
-	statusTimeout = 2 * time.Second
+	statusTimeout  = 2 * time.Second
+	connectTimeout = 10 * time.Second
 	// stragglerTimeout bounds the wait for the other nodes once the leader has answered.
 	stragglerTimeout = 300 * time.Millisecond
 	// commandTimeout bounds one attempt at a command, so that a paused leader is passed over.
@@ -67,7 +68,9 @@ func NewOperator(configPath string) (*Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read operator configuration %s: %w", configPath, err)
 	}
-	o := &Operator{configPath: configPath, roots: tlsConfig.RootCAs, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
+	// net/http detaches a dial and its handshake from the request's context, so each has its own bound.
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout}
+	o := &Operator{configPath: configPath, roots: tlsConfig.RootCAs, http: &http.Client{Transport: transport}}
 	o.config.Store(config)
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return cmp.Or(checkLedgerRole(state), o.refuseRemovedNode(state))

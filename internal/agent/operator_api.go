@@ -52,7 +52,7 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	p.registerHostHandlers(mux)
 	p.registerWitnessHandler(mux)
 	metrics.RegisterHandlers(mux, p.collectMetrics, p.checkReadiness)
-	mux.ServeHTTP(writer, request)
+	httpapi.Route(mux).ServeHTTP(writer, request)
 }
 
 // inspection runs on the goroutine that drives the core, and must not block.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -34,7 +33,7 @@ func Initialize(directory string, id region.NodeID, initial InitialState) error 
 	if _, isMember := initial.buildConfiguration().findMember(id); !isMember {
 		return fmt.Errorf("initialize %s: node %d is not among the members", directory, id)
 	}
-	if err := storage.Create(vfs.Default, directory, initial.WriteStore); err != nil {
+	if err := storage.Create(storage.PrivateFileSystem, directory, initial.WriteStore); err != nil {
 		return fmt.Errorf("initialize %s: %w", directory, err)
 	}
 	return nil

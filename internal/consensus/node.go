@@ -46,7 +46,7 @@ type ListenConfig struct {
 
 func (c ListenConfig) getFileSystem() vfs.FS {
 	if c.FileSystem == nil {
-		return vfs.Default
+		return storage.PrivateFileSystem
 	}
 	return c.FileSystem
 }

@@ -130,6 +130,11 @@ type Event struct {
 	Delay time.Duration
 }
 
+// IsStayOffChange reports whether the event begins or ends the attestation that its Machine stays off.
+func (e *Event) IsStayOffChange() bool {
+	return e.Kind == ControlApplied && (e.Detail == DetailStayOff || e.Detail == DetailAllowOn)
+}
+
 // Lookup is one discovery request and its result.
 type Lookup struct {
 	SendTime clock.Instant

@@ -44,6 +44,16 @@ type Header struct {
 	PlacementDigest uint64
 }
 
+// Footer is the content of the end record. Earlier releases wrote the zero value.
+type Footer struct {
+	EndTime clock.Instant
+	// HasRealStarts means that the manifest's commands ran, so that no scenario describes their starts.
+	HasRealStarts bool
+}
+
+// realStartsDetail is the Detail of an end record with HasRealStarts.
+const realStartsDetail = "real"
+
 type filePrefix struct {
 	Magic   [len(Magic)]byte
 	Version uint32
@@ -52,6 +62,8 @@ type filePrefix struct {
 
 // Writer writes a history file. It is not safe for concurrent use.
 type Writer struct {
+	Footer Footer // for Close
+
 	output   io.Writer
 	buffer   []byte
 	checksum uint32
@@ -84,7 +96,11 @@ func (w *Writer) flushBuffer() {
 // Close writes the end record. It does not close the underlying writer.
 func (w *Writer) Close() error {
 	w.flushBuffer()
-	w.Write(Event{Kind: endKind, Digest: uint64(w.checksum)})
+	end := Event{Kind: endKind, Time: w.Footer.EndTime, Digest: uint64(w.checksum)}
+	if w.Footer.HasRealStarts {
+		end.Detail = realStartsDetail
+	}
+	w.Write(end)
 	w.flushBuffer()
 	if w.err != nil {
 		return fmt.Errorf("write history: %w", w.err)
@@ -115,6 +131,7 @@ func (d *Decoder) Read() (Event, error) {
 // Reader reads a history file.
 type Reader struct {
 	Header   Header
+	Footer   Footer // set once Read has returned io.EOF
 	decoder  *Decoder
 	checksum uint32
 }
@@ -155,5 +172,6 @@ func (r *Reader) Read() (Event, error) {
 	if _, err := r.decoder.Read(); !errors.Is(err, io.EOF) {
 		return Event{}, fmt.Errorf("%w: data follows the end record", ErrCorrupt)
 	}
+	r.Footer = Footer{event.Time, event.Detail == realStartsDetail}
 	return Event{}, io.EOF
 }

@@ -47,8 +47,12 @@ type RecordedEntry struct {
 	// The generation is 0 unless the preparation is open. A checkpoint lists none.
 	PreparedInstances      []uint32 `protobuf:"varint,180,rep,packed,name=prepared_instances,json=preparedInstances,proto3" json:"prepared_instances,omitempty"`
 	PreparationGenerations []uint32 `protobuf:"varint,181,rep,packed,name=preparation_generations,json=preparationGenerations,proto3" json:"preparation_generations,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Empty, or one for each of machines: 1 if it is attested to stay off, plus 2 if a shared feed shows it unpowered.
+	MachineFlags []byte `protobuf:"bytes,182,opt,name=machine_flags,json=machineFlags,proto3" json:"machine_flags,omitempty"`
+	// The region is paused after this entry.
+	IsPaused      bool `protobuf:"varint,183,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordedEntry) Reset() {
@@ -198,6 +202,20 @@ func (x *RecordedEntry) GetPreparationGenerations() []uint32 {
 		return x.PreparationGenerations
 	}
 	return nil
+}
+
+func (x *RecordedEntry) GetMachineFlags() []byte {
+	if x != nil {
+		return x.MachineFlags
+	}
+	return nil
+}
+
+func (x *RecordedEntry) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
 }
 
 // With a checkpoint, the message lists the whole state instead of the changes.
@@ -504,7 +522,7 @@ var File_lumen_v1_recording_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\x9c\n" +
+	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\xe0\n" +
 	"\n" +
 	"\rRecordedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -528,7 +546,9 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\vmin_readies\x18\x8d\x01 \x03(\v2 .lumen.v1.RecordedEntry.MinReadyR\n" +
 	"minReadies\x12.\n" +
 	"\x12prepared_instances\x18\xb4\x01 \x03(\rR\x11preparedInstances\x128\n" +
-	"\x17preparation_generations\x18\xb5\x01 \x03(\rR\x16preparationGenerations\x1a\xd9\x01\n" +
+	"\x17preparation_generations\x18\xb5\x01 \x03(\rR\x16preparationGenerations\x12$\n" +
+	"\rmachine_flags\x18\xb6\x01 \x01(\fR\fmachineFlags\x12\x1c\n" +
+	"\tis_paused\x18\xb7\x01 \x01(\bR\bisPaused\x1a\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +

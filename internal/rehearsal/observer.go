@@ -174,6 +174,7 @@ func (o *Observer) Finish(now clock.Instant) (Result, error) {
 		err = errors.Join(err, o.trace.Close())
 	}
 	if o.history != nil {
+		o.history.Footer = history.Footer{EndTime: now, HasRealStarts: o.scenario.HasRealStarts}
 		err = errors.Join(err, o.history.Close())
 	}
 	o.trace, o.history, o.isFinished = nil, nil, true

@@ -53,7 +53,11 @@ func (r Result) WriteText(output io.Writer) error {
 	if r.ReplacementsReady > 0 {
 		fmt.Fprintf(&text, "%-23s %d\n", "replacements_ready", r.ReplacementsReady)
 	}
-	fmt.Fprintf(&text, "%-23s %d\n", "stalls", len(r.Stalls))
+	var scope string
+	if len(r.Stalls) == 0 && r.ServicesUnserved > 0 {
+		scope = " (counts only startable instances, not the unserved services above, which lumen status may show as stalls)"
+	}
+	fmt.Fprintf(&text, "%-23s %d%s\n", "stalls", len(r.Stalls), scope)
 	writeList(&text, r.Stalls, func(stall measure.Stall) string {
 		return fmt.Sprintf("%s (%d waiting): %s", stall.FirstInstance, stall.InstanceCount, stall.Cause)
 	})

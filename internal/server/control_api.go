@@ -78,7 +78,7 @@ func prepareControl(
 	}
 	command, err := control.Resolve(state, request)
 	if err != nil {
-		return nil, nil, &client.Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+		return nil, nil, convertRequestError(err)
 	}
 	if err := leader.CheckControl(now, &command); err != nil {
 		return nil, nil, &client.Error{StatusCode: http.StatusConflict, Message: string(request.Action) + " refused: " + err.Error()}

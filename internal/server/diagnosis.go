@@ -79,6 +79,14 @@ func (s *statusService) getDiagnosis() datedDiagnosis {
 	return *latest
 }
 
+// getContactSeconds returns the age of the recovery at contactTime, given its age at captureTime.
+func (d datedDiagnosis) getContactSeconds(speed clock.Speed, elapsedSeconds float64) float64 {
+	if d.contactTime == 0 {
+		return elapsedSeconds
+	}
+	return max(0, elapsedSeconds-speed.ToScenario(max(0, d.captureTime.Sub(d.contactTime))).Seconds())
+}
+
 func (s *statusService) describeSource(diagnosis datedDiagnosis) client.Source {
 	source := client.Source{Node: s.self.Name, LedgerIndex: uint64(diagnosis.State().Index()), IsCurrent: diagnosis.wasProven}
 	if diagnosis.contactTime != 0 {

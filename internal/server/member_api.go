@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/cluster/membership"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/httpapi"
 )
 
 // memberService changes the ledger's members and announces them to the agents.
@@ -88,12 +89,13 @@ func (s *memberService) describeMemberChange(err error) (any, *client.Error) {
 
 func (s *memberService) handleGetNodeFiles(request *http.Request) (any, *client.Error) {
 	var body client.NodeFilesRequest
-	err := json.NewDecoder(request.Body).Decode(&body)
-	if err == nil && !body.OmitPlan {
-		err = s.directory.Credentials.Roots().CheckProof(nil, body.AuthorityProof)
+	if failure := httpapi.DecodeBody(request, &body); failure != nil {
+		return nil, failure
 	}
-	if err != nil {
-		return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
+	if !body.OmitPlan {
+		if err := s.directory.Credentials.Roots().CheckProof(nil, body.AuthorityProof); err != nil {
+			return nil, &client.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
+		}
 	}
 	files, err := s.directory.Config.EncodeNodeFiles(s.initial.files.EncodedPlan, s.initial.files.Launches)
 	if err == nil {

@@ -124,7 +124,7 @@ func convertPlanError(err error) *client.Error {
 	case errors.As(err, &planchange.Refusal{}), errors.Is(err, ledger.ErrRequestIDReused):
 		return httpapi.NewError(http.StatusConflict, "%v", err)
 	default:
-		return httpapi.NewError(http.StatusBadRequest, "%v", err)
+		return convertRequestError(err)
 	}
 }
 

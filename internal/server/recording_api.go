@@ -2,7 +2,10 @@ package server
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 
@@ -10,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/server/dashboard"
 	"lumen.example/lumen.git/internal/server/recording"
 	"lumen.example/lumen.git/internal/server/timeline"
@@ -41,6 +45,11 @@ func (s *recordingService) handleGetTimeline(request *http.Request) (any, *clien
 		state := replica.Coordinator().State()
 		series, compiled = s.recording.CopyTimeline(state, replica.GetLedgerTime(now)), state.Plan()
 	})
+	if name := query.Get("domain"); name != "" {
+		if _, err := target.Parse(compiled, name, target.Domain); err != nil {
+			return nil, convertRequestError(err)
+		}
+	}
 	selection := timeline.Selection{SampleCount: sampleCount, Domain: query.Get("domain"), OmitsPower: !hasPower}
 	return series.Export(compiled, s.Coordinator.Scheduler.Speed, selection), nil
 }
@@ -63,10 +72,12 @@ func (s *recordingService) handleListSegments(request *http.Request) (any, *clie
 }
 
 func (s *recordingService) serveSegment(writer http.ResponseWriter, request *http.Request) {
-	if segment, isValid := recording.ParseSegmentName(request.PathValue("name")); isValid {
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeFile(writer, request, filepath.Join(s.getRecordingDirectory(), segment.Name))
-	} else {
-		http.NotFound(writer, request)
+	segment, isValid := recording.ParseSegmentName(request.PathValue("name"))
+	path := filepath.Join(s.getRecordingDirectory(), segment.Name)
+	if _, err := os.Stat(path); !isValid || errors.Is(err, fs.ErrNotExist) {
+		httpapi.WriteError(writer, httpapi.NewError(http.StatusNotFound, "%.80q names no segment of this node", request.PathValue("name")))
+		return
 	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeFile(writer, request, path)
 }

@@ -78,6 +78,7 @@ func (s *statusService) getStatus() *client.Status {
 		status.Progress = &progress
 		return status
 	}
+	progress.ElapsedSeconds = diagnosis.getContactSeconds(s.Coordinator.Scheduler.Speed, progress.ElapsedSeconds)
 	status.LastKnown = &client.LastKnown{Source: s.describeSource(diagnosis), Progress: inspect.ReduceToLastKnown(progress)}
 	return status
 }

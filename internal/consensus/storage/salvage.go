@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -54,7 +52,7 @@ func (r *Remains) readLog() error {
 	if err := os.CopyFS(copyPath, os.DirFS(filepath.Join(r.Path, logName))); err != nil {
 		return fmt.Errorf("copy the log: %w", err)
 	}
-	log, state, err := openPebbleLog(vfs.Default, copyPath, func(error) error { return nil })
+	log, state, err := openPebbleLog(PrivateFileSystem, copyPath, func(error) error { return nil })
 	if err != nil {
 		return err
 	}
@@ -63,7 +61,7 @@ func (r *Remains) readLog() error {
 }
 
 func (r *Remains) readSnapshot() error {
-	disk := Disk{fileSystem: vfs.Default, directory: r.Path}
+	disk := Disk{fileSystem: PrivateFileSystem, directory: r.Path}
 	entries, failures := os.ReadDir(r.Path)
 	for _, entry := range slices.Backward(entries) {
 		var index region.LedgerIndex

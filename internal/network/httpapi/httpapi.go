@@ -45,6 +45,33 @@ func writeResponse(writer http.ResponseWriter, body any, failure *client.Error) 
 	_ = json.NewEncoder(writer).Encode(body) // An error means that the client has gone.
 }
 
+// WriteError answers with failure, for a handler whose other responses are not JSON.
+func WriteError(writer http.ResponseWriter, failure *client.Error) {
+	writeResponse(writer, nil, failure)
+}
+
+// Route is mux, except that its own 404 and 405 have the JSON body of every other error.
+func Route(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, pattern := mux.Handler(request); pattern == "" {
+			writer = routeErrorWriter{writer, request}
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+// routeErrorWriter keeps the status and the headers of a response, and replaces its body.
+type routeErrorWriter struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (w routeErrorWriter) WriteHeader(statusCode int) {
+	WriteError(w.ResponseWriter, NewError(statusCode, "there is no route %s %.200q", w.request.Method, w.request.URL.Path))
+}
+
+func (w routeErrorWriter) Write(body []byte) (int, error) { return len(body), nil }
+
 // NewError returns the failure of a Handler.
 func NewError(statusCode int, format string, arguments ...any) *client.Error {
 	return &client.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}

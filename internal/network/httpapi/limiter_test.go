@@ -50,3 +50,15 @@ func TestOversizedBodyIsRefusedUnread(t *testing.T) {
 		t.Errorf("response = %d %s with %d bytes unread, expected 413 with the limit, and no read", response.Code, response.Body, body.Len())
 	}
 }
+
+func TestUnknownRouteGetsAJSONError(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /known", func(http.ResponseWriter, *http.Request) {})
+	for path, expected := range map[string]int{"/known": http.StatusMethodNotAllowed, "/unknown": http.StatusNotFound} {
+		response := httptest.NewRecorder()
+		Route(mux).ServeHTTP(response, httptest.NewRequest("GET", path, nil))
+		if response.Code != expected || !strings.HasPrefix(response.Body.String(), `{"error"`) {
+			t.Errorf("GET %s = %d %s, expected %d with a JSON error", path, response.Code, response.Body, expected)
+		}
+	}
+}

@@ -53,7 +53,7 @@ func Parse(compiled *plan.Plan, text string, kinds ...Kind) (Target, error) {
 	switch len(matches) {
 	case 0:
 		kindList := strings.Replace(strings.Join(column.Map(kinds, Kind.String), " or "), " or", ",", max(0, len(kinds)-2))
-		return Target{}, fmt.Errorf("%q names no %s%s", text, kindList, suggestName(compiled, text, kinds))
+		return Target{}, UnknownNameError(fmt.Sprintf("%q names no %s%s", text, kindList, suggestName(compiled, text, kinds)))
 	case 1:
 		return matches[0], nil
 	default:
@@ -61,6 +61,11 @@ func Parse(compiled *plan.Plan, text string, kinds ...Kind) (Target, error) {
 		return Target{}, fmt.Errorf("%q is ambiguous; write %s", text, strings.Join(names, " or "))
 	}
 }
+
+// UnknownNameError is the error of Parse for a text that names nothing.
+type UnknownNameError string
+
+func (e UnknownNameError) Error() string { return string(e) }
 
 // findID returns -1 for an unknown name. It finds removed rows, whose instances may still run.
 func findID(compiled *plan.Plan, kind Kind, name string) int {

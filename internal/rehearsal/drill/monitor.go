@@ -15,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal"
+	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/rehearsal/drill/timing"
 )
@@ -58,9 +59,13 @@ func newMonitor(cluster *cluster, config Config) (m *monitor, origin clock.Insta
 		return nil, 0, errors.Join(fmt.Errorf("create %s: %w", m.runtimeDirectory+ipc.PipeFile, err), m.table.Close())
 	}
 	m.instances = newInstanceTracker(cluster.plan, config, m.table, m.observeEvent)
+	measured := config.Scenario
+	if config.Services == child.RealServices {
+		measured = measured.WithRealStarts()
+	}
 	origin = clock.Now()
 	m.eventQueue = startEventQueue(rehearsal.NewObserver(rehearsal.Config{
-		Manifest: config.Manifest, Scenario: config.Scenario, Origin: origin, Speed: config.Speed,
+		Manifest: config.Manifest, Scenario: measured, Origin: origin, Speed: config.Speed,
 		Detail: history.DetailProtocol, Trace: config.Trace, History: config.History, Recorder: config.Recorder,
 	}), timing.NewCollector(cluster.plan))
 	go m.readMessages()

@@ -40,7 +40,8 @@ func MergeRecords(declared *manifest.Manifest, directories []string, output io.W
 		return MergeSummary{}, err
 	}
 	records = slices.DeleteFunc(records, func(record *processRecord) bool { return len(record.events) == 0 })
-	observer, collector := rehearsal.NewObserver(rehearsal.Config{Manifest: declared, Detail: history.DetailProtocol, History: output}), timing.NewCollector(compiled)
+	observer := rehearsal.NewObserver(rehearsal.Config{Manifest: declared, Scenario: scenario.NewDefault(declared).WithRealStarts(), Detail: history.DetailProtocol, History: output})
+	collector := timing.NewCollector(compiled)
 	var now clock.Instant
 	merger := recordMerger{
 		instances: &instanceTracker{plan: compiled, hosts: map[region.InstanceID]region.MachineID{}, record: func(event history.Event) {

@@ -100,7 +100,7 @@ func (s *idealSchedule) computeLaunchTimes(id region.ServiceID) (gate time.Durat
 		launches[index] = s.actual.Boot[instance.Machine]
 	}
 	gate = slices.Min(launches)
-	if service.GetLossPolicy() == manifest.ReplaceAlways {
+	if service.GetLossPolicy() != manifest.ReplaceNever && isReplacedUnattended(s.layout, id) {
 		gate = min(gate, s.replacements.silenceEnd)
 	}
 	waitForEdge := func(edge manifest.Dependency, deadline time.Duration) {

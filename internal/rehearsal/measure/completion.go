@@ -277,6 +277,9 @@ func (t *Tracker) describeBlocker(found blocker) string {
 	case blockerQuorum:
 		return "start_together: its process runs, and its quorum has not formed"
 	default:
+		if !t.hasEnded {
+			return "it has not been started yet"
+		}
 		return "no progress, although its hard dependencies are ready and start_watts fits the budgets"
 	}
 }

@@ -67,11 +67,13 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 		}
 	}
 	t.resolveTimes(&result)
-	hasEnded := t.IsComplete() || now >= t.GetStallDeadline()
+	t.hasEnded = t.IsComplete() || now >= t.GetStallDeadline()
 	t.candidate = 0 // list instances in index order, wherever the last search stopped
-	if hasEnded && (t.pendingInstances > 0 || t.hasDueReplacement()) {
+	if t.pendingInstances > 0 || t.hasDueReplacement() {
 		t.claims = t.sumClaims()
-		result.Stalls, result.LeftOut = t.listStalls(), t.listLeftOut()
+		if t.hasEnded {
+			result.Stalls, result.LeftOut = t.listStalls(), t.listLeftOut()
+		}
 	}
 	result.RootCauses = t.listRootCauses()
 	return result
@@ -88,7 +90,7 @@ func (t *Tracker) listStalls() []Stall {
 		stall := Stall{Service: t.layout.Services[service].Name}
 		hasCause := false
 		for id, found := range t.listBlockers(service) {
-			if found.kind == blockerAbandoned {
+			if found.kind == blockerAbandoned || t.findOrder(id) != "" {
 				continue
 			}
 			stall.InstanceCount++
@@ -185,6 +187,8 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 		return fmt.Sprintf("machine %s never boots", t.layout.Machines[machine].Name)
 	case t.isLost(machine):
 		return fmt.Sprintf("machine %s has a permanent fault", t.layout.Machines[machine].Name)
+	case t.findOrder(id) != "":
+		return t.findOrder(id)
 	case start.Duration == never:
 		return "its start hangs"
 	case getAttemptDuration(service, start) < start.Duration:

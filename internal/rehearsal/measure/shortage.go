@@ -178,7 +178,7 @@ func (t *Tracker) listLeftOut() []LeftOut {
 	for _, serviceID := range t.layout.Order {
 		counts := map[region.DomainID]int{}
 		for id, found := range t.listBlockers(serviceID) {
-			if domain, isShort := t.findShortDomain(id, t.explainBlocker(id, found), shortDomains); isShort {
+			if domain, isShort := t.findShortDomain(id, t.explainBlocker(id, found), shortDomains); isShort && t.findOrder(id) == "" {
 				counts[domain]++
 				shortDomains[serviceID] = domain
 			}

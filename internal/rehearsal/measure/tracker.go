@@ -40,6 +40,7 @@ type instanceState struct {
 }
 
 type serviceState struct {
+	minReady     int // the present value, where the layout has the lowest of the run
 	readyCount   int
 	pendingCount int // startable instances that are not ready
 	// When an instance last stopped being ready, and when that last took the service below min_ready; else 0.
@@ -95,7 +96,9 @@ type Tracker struct {
 	// replacedService last had a replacement that was due.
 	replacedService region.ServiceID
 	// claims is set, by domain, once a run has ended with instances that wait.
-	claims []domainClaims
+	claims        []domainClaims
+	describeOrder OrderDescriber
+	hasEnded      bool // set by Finish
 }
 
 // NewTracker returns a tracker for a run whose power returns at origin.
@@ -135,6 +138,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		}
 	}
 	for id := range layout.Services {
+		t.services[id].minReady = layout.Services[id].MinReady
 		t.visitServiceSets(region.ServiceID(id), func(set *serviceSet) { set.totalCount++ })
 	}
 	for _, fault := range actual.Faults {
@@ -233,7 +237,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	switch event.Kind {
 	case history.ProcessStart:
 		next.live, next.starting, next.ready, next.isStopped, next.startTime = true, true, false, false, t.now
-		delay = max(service.StartEstimate, getAttemptDuration(service, t.getStart(id)))
+		delay = t.estimateAttempt(service, id)
 	case history.ProcessReady:
 		if next.starting {
 			next.firstReadyTime = t.now
@@ -256,6 +260,14 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	}
 	next.isExpectedStart = isProgress
 	t.setState(id, event.Service, event.Machine, next)
+}
+
+// estimateAttempt returns the time after its launch by which an attempt should have ended.
+func (t *Tracker) estimateAttempt(service *manifest.Service, id region.InstanceID) time.Duration {
+	if t.actual.HasRealStarts { // speed does not shorten a real start
+		return max(service.StartEstimate, t.speed.ToScenario(service.StartEstimate+stallTimeout)-stallTimeout)
+	}
+	return max(service.StartEstimate, getAttemptDuration(service, t.getStart(id)))
 }
 
 // setState replaces the state of an instance and updates every count that follows from it.
@@ -285,13 +297,18 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 		t.pendingInstances -= readyChange
 		counts.pendingCount -= readyChange
 	}
-	wasReady := counts.readyCount >= service.MinReady
-	counts.readyCount += readyChange
-	serviceChange := setFlag(&wasReady, counts.readyCount >= service.MinReady)
-	t.progress.ServicesReady += serviceChange
 	if readyChange < 0 {
 		counts.lossTime = t.now
 	}
+	t.setServiceCounts(serviceID, counts.readyCount+readyChange, counts.minReady)
+}
+
+func (t *Tracker) setServiceCounts(serviceID region.ServiceID, readyCount, minReady int) {
+	counts := &t.services[serviceID]
+	wasReady := counts.readyCount >= counts.minReady
+	counts.readyCount, counts.minReady = readyCount, minReady
+	serviceChange := setFlag(&wasReady, readyCount >= minReady)
+	t.progress.ServicesReady += serviceChange
 	if serviceChange < 0 {
 		counts.outageTime = t.now
 	}

@@ -39,6 +39,8 @@ type TimeSplit struct {
 	Starting     float64 `json:"starting_seconds"`
 	// Operator has the waits that an operator's action ended: backoffs, hung starts, and power that no start would free.
 	Operator float64 `json:"operator_seconds"`
+	// Ledger has the times in which a cluster's ledger had no leader, and the step made no progress.
+	Ledger float64 `json:"ledger_seconds,omitzero"`
 	// Other has latency, faults, and waits in which no budget or start limit was near full.
 	Other float64 `json:"other_seconds"`
 }
@@ -51,6 +53,7 @@ const (
 	causeDependencies
 	causeStarting
 	causeOperator
+	causeLedger
 	causeBudget
 	causeMachineLimit
 	causeServiceLimit
@@ -72,6 +75,7 @@ type pathStep struct {
 	eligibleTime, startTime, readyTime time.Duration
 	lastStartTime                      time.Duration // of its successful attempt
 	repairTime                         time.Duration // of the operator's action that this attempt followed, or 0
+	endsWithLowering                   bool          // readyTime is when an operator lowered min_ready to the count that it had reached
 	durations                          map[cause]time.Duration
 	waivedTargets                      []region.ServiceID // soft dependencies that were not ready at the start
 }
@@ -91,7 +95,7 @@ func (l *eventLog) tracePath(end time.Duration) (steps []*pathStep) {
 	}
 	entry := t.rewindTo(func(entry logEntry) bool { return entry.kind == history.ProcessReady && entry.time <= end })
 	for entry.kind == history.ProcessReady {
-		step := &pathStep{instance: region.InstanceID(entry.subject), readyTime: entry.time}
+		step := &pathStep{instance: region.InstanceID(entry.subject), readyTime: entry.time, endsWithLowering: entry.isLowering}
 		step.machine = l.getPlacement(step.instance).Machine
 		entry = t.rewindStep(step)
 		step.eligibleTime = entry.time
@@ -110,7 +114,8 @@ func (t *pathTracer) rewindTo(matches func(logEntry) bool) logEntry {
 	for index, entry := range slices.Backward(t.remaining) {
 		t.remaining = t.remaining[:index]
 		if entry.togglesGate {
-			t.isOpen[t.getPlacement(region.InstanceID(entry.subject)).Service] = entry.from.IsReady()
+			service := t.getPlacement(region.InstanceID(entry.subject)).Service
+			t.isOpen[service] = !t.isOpen[service]
 		}
 		if matches(entry) {
 			return entry
@@ -150,7 +155,7 @@ func (t *pathTracer) rewindStep(step *pathStep) logEntry {
 		}
 		placement := t.getPlacement(region.InstanceID(entry.subject))
 		return slices.ContainsFunc(edges[placement.Service], func(edge plan.Edge) bool {
-			return edge.MachineScope && machines[placement.Machine] || !edge.MachineScope && entry.togglesGate
+			return edge.MachineScope && machines[placement.Machine] && !entry.isLowering || !edge.MachineScope && entry.togglesGate
 		})
 	})
 }
@@ -201,5 +206,6 @@ func splitTime(durations map[cause]time.Duration) TimeSplit {
 		Boot: measure.ToSeconds(sums[causeBoot]), Dependencies: measure.ToSeconds(sums[causeDependencies]), Power: measure.ToSeconds(sums[causeBudget]),
 		StartLimits: measure.ToSeconds(sums[causeMachineLimit] + sums[causeServiceLimit] + sums[causeDependentLimit]),
 		Starting:    measure.ToSeconds(sums[causeStarting]), Operator: measure.ToSeconds(sums[causeOperator]), Other: measure.ToSeconds(sums[causeOther]),
+		Ledger: measure.ToSeconds(sums[causeLedger]),
 	}
 }

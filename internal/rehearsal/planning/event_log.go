@@ -19,17 +19,19 @@ type logEntry struct {
 	from, to region.Phase
 	// togglesGate is set if the event takes the instance's service across min_ready.
 	togglesGate bool
+	// isLowering marks a ProcessReady that stands for the lower min_ready with which its ready instance opens the gate.
+	isLowering bool
 }
 
 // eventLog records a run whose power returns at instant 0.
 type eventLog struct {
-	plan          *plan.Plan
-	entries       []logEntry
-	budgetChanges []history.Event
-	phases        region.InstanceTable[region.Phase]
-	hosts         map[region.InstanceID]region.MachineID   // the latest of each replacement
-	hosted        map[region.MachineID][]region.InstanceID // the replacements
-	readyCounts   []int                                    // by service
+	plan                    *plan.Plan
+	entries                 []logEntry
+	budgetChanges           []history.Event
+	phases                  region.InstanceTable[region.Phase]
+	hosts                   map[region.InstanceID]region.MachineID   // the latest of each replacement
+	hosted                  map[region.MachineID][]region.InstanceID // the replacements
+	readyCounts, minReadies []int                                    // by service
 }
 
 func newEventLog(compiled *plan.Plan) *eventLog {
@@ -38,6 +40,9 @@ func newEventLog(compiled *plan.Plan) *eventLog {
 		hosts: map[region.InstanceID]region.MachineID{}, hosted: map[region.MachineID][]region.InstanceID{},
 	}
 	l.phases.Extend(len(compiled.Instances))
+	for id := range compiled.Services {
+		l.minReadies = append(l.minReadies, compiled.Services[id].MinReady)
+	}
 	return l
 }
 
@@ -60,7 +65,7 @@ func (l *eventLog) locateInstance(event *history.Event) region.InstanceID {
 func (l *eventLog) recordEvent(event history.Event) {
 	entry := logEntry{time: event.Time.Sub(0), kind: event.Kind, subject: uint32(event.Machine)}
 	switch event.Kind {
-	case history.ProcessStart, history.ProcessReady, history.ProcessWarm, history.ProcessExit:
+	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessWarm, history.ProcessExit:
 		id := l.locateInstance(&event)
 		l.recordPhase(entry, id, l.getNextPhase(id, event.Kind))
 	case history.PreparationStart, history.PreparationExit:
@@ -82,14 +87,20 @@ func (l *eventLog) recordEvent(event history.Event) {
 }
 
 func (l *eventLog) getNextPhase(id region.InstanceID, kind history.Kind) region.Phase {
-	switch service := l.plan.GetService(id.Original()); {
+	switch service, phase := l.plan.GetService(id.Original()), *l.phases.Get(id); {
 	case kind == history.ProcessStart:
 		return region.PhaseStarting
-	case kind == history.ProcessExit && *l.phases.Get(id) != region.PhaseCompleted:
+	case kind == history.ProcessExit && phase != region.PhaseCompleted:
 		return region.PhaseIdle
+	case kind == history.ProcessUnready && phase == region.PhaseWarming:
+		return region.PhaseWarmingUnready
+	case kind == history.ProcessUnready && phase == region.PhaseRunning, kind == history.ProcessWarm && phase.IsUnready():
+		return region.PhaseUnready
+	case kind == history.ProcessUnready:
+		return phase
 	case service.Type == manifest.TypeOneshot:
 		return region.PhaseCompleted
-	case kind == history.ProcessReady && service.Warmup > 0:
+	case kind == history.ProcessReady && service.Warmup > 0 && phase != region.PhaseUnready:
 		return region.PhaseWarming
 	default:
 		return region.PhaseRunning
@@ -113,5 +124,20 @@ func (l *eventLog) recordPhase(entry logEntry, id region.InstanceID, phase regio
 }
 
 func (l *eventLog) isGateOpen(service region.ServiceID) bool {
-	return l.readyCounts[service] >= l.plan.Services[service].MinReady
+	return l.readyCounts[service] >= l.minReadies[service]
+}
+
+func (l *eventLog) lowerMinReady(now time.Duration, service region.ServiceID, count int) {
+	wasOpen := l.isGateOpen(service)
+	l.minReadies[service] = count
+	if wasOpen || !l.isGateOpen(service) {
+		return
+	}
+	for _, entry := range slices.Backward(l.entries) {
+		if id := region.InstanceID(entry.subject); entry.kind == history.ProcessReady && l.plan.GetServiceID(id) == service && l.phases.Get(id).IsReady() {
+			phase := *l.phases.Get(id)
+			l.entries = append(l.entries, logEntry{time: now, subject: entry.subject, kind: history.ProcessReady, from: phase, to: phase, togglesGate: true, isLowering: true})
+			return
+		}
+	}
 }

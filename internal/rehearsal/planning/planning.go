@@ -83,7 +83,7 @@ func Run(ctx context.Context, config simulation.Config, options Options) (result
 	}
 	if log != nil {
 		steps := log.tracePath(findPathEnd(result.SettledSeconds))
-		wasBinding := log.attributeTimes(steps)
+		wasBinding := log.attributeTimes(steps, nil)
 		analyses.CriticalPath = describePath(config.Plan, steps)
 		if options.SuggestionRuns > 0 {
 			candidates := listCandidates(config.Plan, steps, wasBinding)

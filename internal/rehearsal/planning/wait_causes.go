@@ -36,7 +36,7 @@ type capacityReplay struct {
 
 // attributeTimes gives each moment from the eligibility of a step to its readiness a cause. It returns, by domain,
 // whether its budget was binding at any time.
-func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
+func (l *eventLog) attributeTimes(steps []*pathStep, outages []LedgerOutage) (wasBinding []bool) {
 	r := newCapacityReplay(l)
 	entries := l.entries
 	advanceTo := func(now time.Duration) {
@@ -45,6 +45,7 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 		}
 	}
 	for index, step := range steps {
+		step.attributeBoot(outages)
 		starting := cause{kind: causeDependencies}
 		if index == len(steps)-1 {
 			starting.kind = causeStarting
@@ -60,6 +61,20 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 			} else if now < softDeadline && len(listUnreadySoftTargets(l.plan, service, r.isOpen)) > 0 {
 				next, spentOn = min(next, softDeadline), cause{kind: causeDependencies}
 			}
+			if phase := *r.phases.Get(step.instance); phase.IsReady() || phase.IsUnready() { // it had been ready before readyTime
+				spentOn = cause{}
+			}
+			if outage := findNextOutage(outages, now); outage != nil {
+				begin := outage.Begin
+				if *r.phases.Get(step.instance) == region.PhaseStarting { // a start needs no ledger
+					begin = max(begin, step.startTime+service.StartEstimate)
+				}
+				if now >= begin {
+					next, spentOn = min(next, outage.End), cause{kind: causeLedger}
+				} else {
+					next = min(next, begin)
+				}
+			}
 			if repairBegin := r.findRepairWait(step, now, spentOn); now >= repairBegin && now < step.repairTime {
 				next, spentOn = min(next, step.repairTime), cause{kind: causeOperator}
 			} else if repairBegin > now {
@@ -72,12 +87,35 @@ func (l *eventLog) attributeTimes(steps []*pathStep) (wasBinding []bool) {
 	return r.wasBinding
 }
 
+func findNextOutage(outages []LedgerOutage, now time.Duration) *LedgerOutage {
+	if index := slices.IndexFunc(outages, func(outage LedgerOutage) bool { return outage.End > now }); index >= 0 {
+		return &outages[index]
+	}
+	return nil
+}
+
+// attributeBoot takes from the wait for a boot the times in which the machine could not register.
+func (s *pathStep) attributeBoot(outages []LedgerOutage) {
+	boot := cause{kind: causeBoot}
+	bootTime := s.durations[boot]
+	for _, outage := range outages {
+		if overlap := min(outage.End, bootTime) - outage.Begin; overlap > 0 {
+			s.durations[boot] -= overlap
+			s.durations[cause{kind: causeLedger}] += overlap
+		}
+	}
+}
+
 // findRepairWait returns from when the present wait of step, which is spent on spentOn, ends only through its repair.
 // It returns scenario.Never for a wait that is progress.
 func (r *capacityReplay) findRepairWait(step *pathStep, now time.Duration, spentOn cause) time.Duration {
 	isStarting := *r.phases.Get(step.instance) == region.PhaseStarting
 	switch {
 	case now >= step.repairTime:
+		return scenario.Never
+	case step.endsWithLowering && r.phases.Get(step.instance).IsReady():
+		return now
+	case step.endsWithLowering:
 		return scenario.Never
 	case isStarting: // this attempt does not succeed
 		return step.startTime + r.plan.GetService(step.instance.Original()).StartEstimate

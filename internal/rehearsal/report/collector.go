@@ -40,6 +40,7 @@ type collector struct {
 	power         []timeline.Power
 	machines      []machineRow
 	machinesUp    int
+	lossTimes     []time.Duration // of listLossTimes; nil except for KindLedger
 
 	actions      []Action
 	knownActions map[actionKey]bool
@@ -58,14 +59,19 @@ type machineRow struct {
 
 func (m machineRow) isUp() bool { return m.isPowered && m.faultCount == 0 }
 
-func newCollector(r *run, layout *topology.Topology, tracker *measure.Tracker) *collector {
+func newCollector(r *run, layout *topology.Topology, tracker *measure.Tracker, lossTimes []time.Duration) *collector {
 	compiled := plan.Compile(r.manifest)
 	c := &collector{
 		run: r, layout: layout, plan: compiled, processes: newProcessTable(layout, r.header), tracker: tracker,
 		path: planning.NewPathRecorder(compiled), endTime: scenario.Never,
 		series: timeline.NewSeries(compiled, scenario.Never), seriesIndexes: slices.Repeat([]int{-1}, len(layout.Domains)),
 		power: make([]timeline.Power, len(layout.Domains)), machines: make([]machineRow, len(layout.Machines)),
-		actions: []Action{}, knownActions: map[actionKey]bool{},
+		actions: []Action{}, knownActions: map[actionKey]bool{}, lossTimes: lossTimes,
+	}
+	if r.loweredManifest != nil {
+		for id := range layout.Services {
+			tracker.SetMinReady(region.ServiceID(id), layout.Services[id].MinReady)
+		}
 	}
 	for index, id := range c.series.Domains {
 		c.seriesIndexes[id] = index
@@ -108,14 +114,38 @@ func (c *collector) observeEvent(event *history.Event) {
 		}
 		c.addDraw(event.Machine, watts)
 	}
-	if from != to || isPreparation || c.observeEnvironment(event) {
+	isProbeChange := to != region.PhaseIdle && (event.Kind == history.ProcessReady || event.Kind == history.ProcessUnready)
+	if from != to || isProbeChange || isPreparation || c.observeEnvironment(event) {
 		inScenarioTime := *event
 		inScenarioTime.Time = clock.Instant(now)
 		c.path.RecordEvent(inScenarioTime)
 	}
-	if c.kind == KindLedger && event.Kind == history.ProcessReady {
-		c.updateEndTime(now)
+	if c.kind == KindLedger {
+		c.observeLedgerEvent(now, event)
 	}
+}
+
+// observeLedgerEvent follows what lumen status allows for, and the measures of a rehearsal do not.
+func (c *collector) observeLedgerEvent(now time.Duration, event *history.Event) {
+	switch {
+	case event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady && c.processes.lowerMinReady(event.Service, int(event.Digest)):
+		c.tracker.SetMinReady(event.Service, int(event.Digest))
+		c.path.LowerMinReady(now, event.Service, int(event.Digest))
+	case (event.Kind == history.AgentFaultBegin || event.Kind == history.MachinePowerOff) && now == c.lossTimes[event.Machine]:
+		c.lossTimes[event.Machine] = scenario.Never
+		c.tracker.AbandonMachine(event.Machine)
+		return
+	case event.IsStayOffChange():
+		watts := c.layout.Machines[event.Machine].IdleWatts
+		if event.Detail == history.DetailStayOff {
+			watts = -watts
+		}
+		c.addDraw(event.Machine, watts)
+		return
+	case event.Kind != history.ProcessReady:
+		return
+	}
+	c.updateEndTime(now)
 }
 
 func (c *collector) addDraw(machine region.MachineID, change region.Milliwatts) {
@@ -204,15 +234,18 @@ func (c *collector) finishReport() *Report {
 	end := min(c.endTime, max(c.processes.now, c.duration))
 	c.sampleCounts()
 	c.series.Advance(end)
+	var outages []planning.LedgerOutage
+	if c.kind == KindLedger {
+		audit := c.waitForAudit()
+		c.actions, outages = audit.actions, audit.outages
+		c.tracker.SetOrders(describeOrders(c.plan, c.actions, c.isPaused(end), end))
+	}
 	measures := c.tracker.Finish(c.header.Origin.Add(c.header.Speed.ToClock(end)))
-	if c.listActions != nil {
-		c.actions = c.listActions()
-	}
-	var repairTimes []time.Duration
+	var repairs []planning.Repair
 	if c.kind != KindSimulation { // whose actions are faults of its scenario
-		repairTimes = listRepairTimes(c.actions)
+		repairs = listRepairs(c.plan, c.actions)
 	}
-	path, machinesDown := c.path.FindCriticalPath(measures.SettledSeconds, repairTimes), []string{}
+	path, machinesDown := c.path.FindCriticalPath(measures.SettledSeconds, repairs, outages), []string{}
 	for id, machine := range c.layout.Machines {
 		if !c.machines[id].isUp() {
 			machinesDown = append(machinesDown, machine.Name)

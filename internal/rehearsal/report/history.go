@@ -31,10 +31,18 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 	if err != nil {
 		return nil, err
 	}
-	r.replayEvents = func(observe func(*history.Event)) error { return replayHistory(file, observe) }
+	var footer history.Footer
+	r.replayEvents = func(observe func(*history.Event)) (err error) {
+		footer, err = replayHistory(file, observe)
+		r.duration = r.header.Speed.ToScenario(max(0, footer.EndTime.Sub(r.header.Origin)))
+		return err
+	}
 	if r.kind == KindDrill {
 		if err := r.followLastPlan(); err != nil {
 			return nil, err
+		}
+		if footer.HasRealStarts && r.scenario != nil {
+			r.scenario = r.scenario.WithRealStarts()
 		}
 	}
 	report, err := r.buildReport()
@@ -44,9 +52,9 @@ func BuildFromHistory(declared *manifest.Manifest, played *scenario.Scenario, pa
 	return report, err
 }
 
-func replayHistory(file *os.File, observe func(*history.Event)) error {
+func replayHistory(file *os.File, observe func(*history.Event)) (history.Footer, error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return err
+		return history.Footer{}, err
 	}
 	reader, err := history.NewReader(file)
 	var event history.Event
@@ -57,7 +65,7 @@ func replayHistory(file *os.File, observe func(*history.Event)) error {
 		}
 	}
 	if errors.Is(err, io.EOF) {
-		return nil
+		return reader.Footer, nil
 	}
-	return err
+	return history.Footer{}, err
 }

@@ -33,8 +33,9 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	}
 	segments := slices.DeleteFunc(slices.Clone(collection.Segments), func(segment recording.Segment) bool { return segment.Recovery != recoveryIndex })
 	r, endIndex := run{kind: KindLedger}, uint64(0)
+	isLatest, lacksLeader := recoveryIndex >= max(collection.Newest.Recovery, slices.Max(recoveries)), false
 	if newest := collection.Newest; newest.Recovery == recoveryIndex {
-		endIndex, r.duration = newest.LedgerIndex, time.Duration(newest.ElapsedSeconds*float64(time.Second))
+		endIndex, r.duration, lacksLeader = newest.LedgerIndex, convertSeconds(newest.ElapsedSeconds), !collection.HasLeader
 	}
 
 	// The audit runs beside the analysis, which needs only the last plan from a first pass.
@@ -43,11 +44,14 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	audit := newLedgerAudit(recoveryIndex)
 	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
 	var lastPlan *plan.Plan
+	lastTime := collection.LeaderTimes[recoveryIndex]
 	lowestMinReadies := map[string]int{} // by name, because a later plan may reuse a service's ID
 	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
 		if step.Checkpoint != nil {
 			lastPlan, r.header = step.Plan, buildHeader(step)
 		}
+		lastTime = max(lastTime, time.Duration(step.Time))
+		r.notePause(step)
 		for _, changed := range step.MinReadies {
 			name, count := step.Plan.Services[changed.Service].Name, int(changed.Count)
 			lowestMinReadies[name] = min(count, cmp.Or(lowestMinReadies[name], count))
@@ -59,20 +63,24 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	if lastPlan == nil {
 		return nil, wrapProblems(errors.New("it has no checkpoint"))
 	}
-	if lastIndex < endIndex {
-		r.duration = 0
+	// Without a leader, the absence of entries says nothing about the instances.
+	if endIndex == 0 && isLatest || lastIndex < endIndex || lacksLeader {
+		r.duration = r.convertLedgerTime(lastTime)
 	}
 	latest := newProjection(lastPlan)
-	latest.lowerMinReadies(lowestMinReadies)
+	if len(lowestMinReadies) > 0 {
+		r.loweredManifest = latest.lowerMinReadies(lowestMinReadies)
+	}
+	var events *translator
 	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
-		events := newTranslator(latest, recoveryIndex, observe)
+		events = newTranslator(latest, recoveryIndex, observe)
 		events.omitsLedgerOutages = true
 		recording.Merge(segments, endIndex, events.translateEntry)
 		return nil
 	}
-	r.listActions = func() []Action {
+	r.waitForAudit = func() *ledgerAudit {
 		auditor.Wait()
-		return audit.actions
+		return audit
 	}
 	report, err := r.buildReport()
 	auditor.Wait()
@@ -92,10 +100,17 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	}
 
 	report.Recovery, report.Incidents = recoveryIndex, append(report.Incidents, audit.elections.listIncidents()...)
+	if isLatest {
+		report.LaterOutage = events.findOutage(report.ServicesUnserved)
+	}
+	if lacksLeader {
+		report.markLeaderless()
+		audit.limitations = append(audit.limitations, "No ledger node leads, so another node may have later entries.")
+	}
+	report.Verdict.Limitations = audit.limitations
 	report.SetVerdict(KindLedger, audit.finishPeriod())
 	if endIndex != 0 {
 		report.Created, report.ElapsedSeconds = time.Now().UTC().Truncate(time.Second), collection.Newest.ElapsedSeconds
 	}
-	report.Verdict.addLimitations(audit.limitations)
 	return report, nil
 }

@@ -11,6 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/planning"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 	"lumen.example/lumen.git/internal/server/recording"
@@ -28,6 +29,7 @@ type ledgerAudit struct {
 	limitations []string
 	actions     []Action
 	elections   incidentLog
+	outages     []planning.LedgerOutage // each from the last entry before it
 	lastIndex   uint64
 	lastSeconds float64
 	err         error
@@ -57,6 +59,7 @@ func (a *ledgerAudit) checkStep(step recording.Step) {
 	// Only a leader that follows a gap in leadership suspends machines in its first entry.
 	if step.BeginsTerm && slices.Contains(step.MachineStatuses, byte(ledger.StatusSuspended)) {
 		a.elections.addIncident(a.convertTime(step.Time), ledgerOutage, "the ledger")
+		a.outages = append(a.outages, planning.LedgerOutage{Begin: convertSeconds(a.lastSeconds), End: a.convertTime(step.Time)})
 	} else if step.BeginsTerm {
 		a.elections.addIncident(a.convertTime(step.Time), "a leader took office", "the ledger")
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
@@ -17,6 +18,8 @@ const (
 	adoptedDetail = "adopted"
 	// brokenFailureCount failed attempts without a success make an instance count as not startable.
 	brokenFailureCount = 3
+	// lossPeriod of silence at the end of a record makes the instances of a machine count as not startable, as in lumen status.
+	lossPeriod = 2 * time.Minute
 )
 
 // Service compares the starts of one service with its start_estimate. A nil time means that it never happened.
@@ -46,7 +49,7 @@ type instanceRow struct {
 }
 
 type serviceRow struct {
-	readyCount            int
+	readyCount, minReady  int
 	firstStart, readyTime time.Duration
 }
 
@@ -59,15 +62,21 @@ type processTable struct {
 	services     []serviceRow
 	preparations map[region.InstanceID]preparationRow
 	bootTimes    []time.Duration // the first of each machine
+	silenceTimes []time.Duration // by machine, since when it is silent or dark; scenario.Never if it is not, or has not booted
 }
 
 func newProcessTable(layout *topology.Topology, header history.Header) *processTable {
-	return &processTable{
+	t := &processTable{
 		layout: layout.Fork(), header: header, preparations: map[region.InstanceID]preparationRow{},
-		instances: slices.Repeat([]instanceRow{{duration: scenario.Never}}, len(layout.ServiceOf)),
-		services:  slices.Repeat([]serviceRow{{firstStart: scenario.Never, readyTime: scenario.Never}}, len(layout.Services)),
-		bootTimes: slices.Repeat([]time.Duration{scenario.Never}, len(layout.Machines)),
+		instances:    slices.Repeat([]instanceRow{{duration: scenario.Never}}, len(layout.ServiceOf)),
+		services:     slices.Repeat([]serviceRow{{firstStart: scenario.Never, readyTime: scenario.Never}}, len(layout.Services)),
+		bootTimes:    slices.Repeat([]time.Duration{scenario.Never}, len(layout.Machines)),
+		silenceTimes: slices.Repeat([]time.Duration{scenario.Never}, len(layout.Machines)),
 	}
+	for id := range t.services {
+		t.services[id].minReady = layout.Services[id].MinReady
+	}
+	return t
 }
 
 // locateInstance adds the row of a new replacement.
@@ -97,7 +106,13 @@ func (t *processTable) observeEvent(event *history.Event) (from, to region.Phase
 		return from, t.instances[id].phase
 	case event.Kind == history.MachineBoot:
 		t.bootTimes[event.Machine] = min(t.bootTimes[event.Machine], t.now)
+		t.silenceTimes[event.Machine] = scenario.Never
+	case event.Kind == history.AgentFaultEnd:
+		t.silenceTimes[event.Machine] = scenario.Never
+	case event.Kind == history.AgentFaultBegin:
+		t.silenceTimes[event.Machine] = min(t.silenceTimes[event.Machine], t.now)
 	case event.Kind == history.MachinePowerOff:
+		t.silenceTimes[event.Machine] = min(t.silenceTimes[event.Machine], t.now)
 		for _, id := range t.layout.Hosted[event.Machine] {
 			t.setReady(id, false)
 		}
@@ -149,10 +164,33 @@ func (t *processTable) setReady(id region.InstanceID, isReady bool) {
 		service.readyCount--
 	} else {
 		service.readyCount++
-		if service.readyCount == t.layout.Services[serviceID].MinReady {
+		if service.readyCount == service.minReady {
 			service.readyTime = t.now
 		}
 	}
+}
+
+// lowerMinReady reports whether count is below the present min_ready of a service.
+func (t *processTable) lowerMinReady(id region.ServiceID, count int) bool {
+	service := &t.services[id]
+	if count >= service.minReady {
+		return false
+	}
+	if service.readyCount >= count && service.readyCount < service.minReady {
+		service.readyTime = t.now
+	}
+	service.minReady = count
+	return true
+}
+
+// listLossTimes returns, by machine, the beginning of a silence that has lasted for lossPeriod at end, or scenario.Never.
+func (t *processTable) listLossTimes(end time.Duration) []time.Duration {
+	return column.Map(t.silenceTimes, func(silenceTime time.Duration) time.Duration {
+		if silenceTime > end-lossPeriod {
+			return scenario.Never
+		}
+		return silenceTime
+	})
 }
 
 // deriveScenario returns the boots and starts that the events show. A start that they do not show takes its estimate.

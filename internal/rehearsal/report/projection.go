@@ -55,14 +55,17 @@ func (p *projection) projectPlacement(id region.InstanceID) manifest.Instance {
 	return placement
 }
 
-// lowerMinReadies takes the names of services. The measures then count what ran on the operator's decision as startable.
-func (p *projection) lowerMinReadies(counts map[string]int) {
+// lowerMinReadies returns a copy of the manifest with the counts, which are by service name.
+func (p *projection) lowerMinReadies(counts map[string]int) *manifest.Manifest {
+	lowered := *p.manifest
+	lowered.Services = slices.Clone(lowered.Services)
 	for name, count := range counts {
 		if id, isDeclared := p.plan.FindService(name); isDeclared {
-			service := &p.manifest.Services[p.serviceIDs[id]]
+			service := &lowered.Services[p.serviceIDs[id]]
 			service.MinReady = min(service.MinReady, count)
 		}
 	}
+	return &lowered
 }
 
 // removeSoftEdges keeps the checker from judging waivers, whose timers may have begun before the record.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal"
@@ -16,6 +17,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+	"lumen.example/lumen.git/internal/server/recording"
 )
 
 // Version is the version of the JSON form of a Report.
@@ -47,6 +49,9 @@ type Report struct {
 	MachinesDeclared int     `json:"machines_declared"`
 	// MachinesDown names the machines that are dark or silent at the end.
 	MachinesDown []string `json:"machines_down"`
+	// LacksLeader means that the cluster had no leader when the report was made.
+	LacksLeader bool         `json:"lacks_leader,omitzero"`
+	LaterOutage *LaterOutage `json:"later_outage,omitzero"`
 	// Summary has sentences on the broken promises, on where the time went, and on what is still down.
 	Summary []string `json:"summary"`
 	measure.Measures
@@ -69,16 +74,20 @@ type Action struct {
 	Effect  string  `json:"effect,omitempty"`
 }
 
-// HasFindings reports whether the run broke a promise, stalled or left a service unserved.
-func (r *Report) HasFindings() bool { return r.getResult().HasFindings() }
+// HasFindings reports whether the run broke a promise, stalled or left a service unserved, or if the ledger raised an alarm.
+func (r *Report) HasFindings() bool {
+	return r.getResult().HasFindings() || r.LaterOutage != nil || r.Kind == KindLedger && len(r.listAlarms()) > 0
+}
 
 func (r *Report) getResult() rehearsal.Result {
 	return rehearsal.Result{Measures: r.Measures, Report: r.Verdict.Report}
 }
 
-// SetVerdict replaces the verdict by the result of checking a record of the given kind, and completes the report.
+// SetVerdict replaces the verdict by the result of checking a record of the given kind, and completes the report. The limitations remain.
 func (r *Report) SetVerdict(kind Kind, checked verify.Report) {
-	r.Verdict = newVerdict(kind, checked)
+	limitations := r.Verdict.Limitations
+	r.Verdict = newVerdict(kind, checked, len(r.listAlarms()) > 0)
+	r.Verdict.addLimitations(limitations)
 	if checked.Violations > 0 {
 		r.WithdrawTimes()
 	}
@@ -96,22 +105,54 @@ type run struct {
 	duration time.Duration
 
 	replayEvents replayFunc
-	// listActions is set if the events do not hold the actions.
-	listActions func() []Action
+
+	// These are set only for KindLedger.
+
+	// waitForAudit returns what the events do not hold.
+	waitForAudit func() *ledgerAudit
+	// loweredManifest has the lowest min_ready that an operator set, which decides what is startable. It is nil without one.
+	loweredManifest *manifest.Manifest
+	// pauseChanges has the times at which a pause began and ended, alternately.
+	pauseChanges []time.Duration
+}
+
+func (r *run) convertLedgerTime(ledgerTime time.Duration) time.Duration {
+	return r.header.Speed.ToScenario(clock.Instant(ledgerTime).Sub(r.header.Origin))
+}
+
+func (r *run) notePause(step recording.Step) {
+	if step.IsPaused != r.isPaused(scenario.Never) {
+		r.pauseChanges = append(r.pauseChanges, r.convertLedgerTime(time.Duration(step.Time)))
+	}
+}
+
+func (r *run) isPaused(now time.Duration) (isPaused bool) {
+	for _, changeTime := range r.pauseChanges {
+		isPaused = isPaused != (changeTime <= now)
+	}
+	return isPaused
 }
 
 // buildReport leaves out the verdict and the summary.
 func (r *run) buildReport() (*Report, error) {
 	layout := topology.New(r.manifest)
 	isDerived, newTracker := r.scenario == nil, measure.NewTracker
+	var lossTimes []time.Duration
 	if isDerived {
 		observed := newProcessTable(layout, r.header)
 		if err := r.replayEvents.replayPipelined(func(event *history.Event) { observed.observeEvent(event) }); err != nil {
 			return nil, err
 		}
 		r.scenario, newTracker = observed.deriveScenario(), measure.NewTrackerWithoutTightBounds
+		if r.kind == KindLedger {
+			lossTimes = observed.listLossTimes(max(observed.now, r.duration))
+		}
 	}
-	c := newCollector(r, layout, newTracker(layout, r.scenario, r.header.Origin, r.header.Speed))
+	measured := layout
+	if r.loweredManifest != nil {
+		measured = topology.New(r.loweredManifest)
+	}
+	c := newCollector(r, layout, newTracker(measured, r.scenario, r.header.Origin, r.header.Speed), lossTimes)
 	if err := r.replayEvents.replayPipelined(c.observeEvent); err != nil {
 		return nil, err
 	}

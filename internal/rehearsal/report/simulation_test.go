@@ -58,7 +58,7 @@ func (r simulatedRun) convertToLog(t testing.TB) *testLog {
 		log.applyBatch(batch.Time-log.Time(), batch)
 		batch = ledger.Batch{Time: now, Generation: log.Generation(), Wave: ledger.Wave{Generation: log.Generation()}}
 	}
-	requireNoError(t, replayHistory(file, func(event *history.Event) {
+	_, err = replayHistory(file, func(event *history.Event) {
 		if now := event.Time.Sub(0); now > batch.Time+5*time.Millisecond {
 			applyPending(now)
 		}
@@ -69,7 +69,8 @@ func (r simulatedRun) convertToLog(t testing.TB) *testLog {
 		} else if event.Kind <= history.ProcessExit {
 			log.addProcessEvent(&batch, event)
 		}
-	}))
+	})
+	requireNoError(t, err)
 	applyPending(0)
 	return log
 }

@@ -18,23 +18,11 @@ const (
 	minSummaryShare = 0.05
 )
 
-// repairActions are those that can let a start proceed.
-var repairActions = []string{"resume", "retry", "start", "set_budget", "fence", "stay_off", "waive", "set_min_ready", "arm", "apply", "move", "rollback"}
-
 // EndedStall is a wait on the critical path that only an operator's action ended.
 type EndedStall struct {
 	Instance      string  `json:"instance"`
 	WaitedSeconds float64 `json:"waited_seconds"`
 	Action        Action  `json:"action"`
-}
-
-func listRepairTimes(actions []Action) (times []time.Duration) {
-	for _, action := range actions {
-		if slices.Contains(repairActions, action.Action) {
-			times = append(times, convertSeconds(action.Seconds))
-		}
-	}
-	return times
 }
 
 // listEndedStalls returns the longest first.
@@ -52,7 +40,7 @@ func listEndedStalls(path *planning.CriticalPath, actions []Action) []EndedStall
 
 // composeSummary says which promise was broken, why the recovery took as long as it did, and what is still down.
 func (r *Report) composeSummary() []string {
-	return slices.Concat([]string{}, r.describeViolations(), r.describeDuration(), r.describeLowering(), r.describeRemainder())
+	return slices.Concat([]string{}, r.describeViolations(), r.describePresent(), r.describeDuration(), r.describeLowering(), r.describeRemainder())
 }
 
 func (r *Report) describeLowering() []string {
@@ -67,7 +55,7 @@ func (r *Report) describeLowering() []string {
 	}
 	basis := "the declared values"
 	if r.Recovery != 0 {
-		basis = "the lowest values"
+		basis = "each value from the time at which it was set"
 	}
 	return []string{fmt.Sprintf("An operator lowered min_ready for %s, such as %s. The measures use %s.", terminal.FormatQuantity(len(targets), "service"), targets[0], basis)}
 }
@@ -115,7 +103,7 @@ func describeSplit(split planning.TimeSplit, totalSeconds float64) string {
 		label   string
 	}
 	parts := []part{
-		{split.Operator, "waiting for an operator"}, {split.Boot, "waiting for a machine to boot"}, {split.Power, "waiting for power"},
+		{split.Operator, "waiting for an operator"}, {split.Ledger, "without a ledger quorum"}, {split.Boot, "waiting for a machine to boot"}, {split.Power, "waiting for power"},
 		{split.StartLimits, "waiting for start limits"}, {split.Dependencies + split.Starting, "in starts and soft timeouts"}, {split.Other, "in faults and other waits"},
 	}
 	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(b.seconds, a.seconds) })

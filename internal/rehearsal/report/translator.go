@@ -26,12 +26,13 @@ type translator struct {
 	// omitsLedgerOutages shows no fault for a machine that a new leader suspends, unless it then stays silent.
 	omitsLedgerOutages bool
 
-	entry     *recording.Entry
-	entryPlan *plan.Plan
-	instances region.InstanceTable[mirroredInstance]
-	hosts     replacementHosts
-	machines  []mirroredMachine
-	budgets   []region.Milliwatts
+	entry      *recording.Entry
+	entryPlan  *plan.Plan
+	instances  region.InstanceTable[mirroredInstance]
+	hosts      replacementHosts
+	machines   []mirroredMachine
+	budgets    []region.Milliwatts
+	minReadies map[region.ServiceID]int // those that an operator has set
 }
 
 type mirroredInstance struct {
@@ -51,13 +52,14 @@ type shownProcess struct {
 type mirroredMachine struct {
 	bootIndex, registration uint64
 	status                  ledger.MachineStatus
+	flags                   byte
 	isShown, isShownSilent  bool
 }
 
 // newTranslator takes the projection of a plan that has all IDs of the entries.
 func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Event)) *translator {
 	t := &translator{
-		projection: p, recoveryIndex: recoveryIndex, observe: observe,
+		projection: p, recoveryIndex: recoveryIndex, observe: observe, minReadies: map[region.ServiceID]int{},
 		hosts:    replacementHosts{map[region.InstanceID]region.MachineID{}, map[region.MachineID][]region.InstanceID{}},
 		machines: make([]mirroredMachine, len(p.plan.Machines)),
 		budgets:  column.Map(p.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget }),
@@ -91,7 +93,7 @@ func (t *translator) translateEntry(step recording.Step) {
 	t.showPreparations(false)
 	for i, id := range entry.Machines {
 		if !t.plan.Machines[id].IsRemoved && t.isMachineKept(region.MachineID(id)) {
-			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]))
+			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]), entry.MachineFlags[i])
 		}
 	}
 	for _, includesGrants := range []bool{false, true} {
@@ -123,12 +125,24 @@ func (t *translator) emitEvent(event history.Event) {
 	t.observe(&t.event)
 }
 
-func (t *translator) updateMachine(id region.MachineID, bootIndex, registration uint64, status ledger.MachineStatus) {
-	machine, instances := &t.machines[id], append(slices.Clip(t.plan.Machines[id].Instances), t.hosts.byMachine[id]...)
+func (t *translator) listHosted(id region.MachineID) []region.InstanceID {
+	return append(slices.Clip(t.plan.Machines[id].Instances), t.hosts.byMachine[id]...)
+}
+
+func (t *translator) updateMachine(id region.MachineID, bootIndex, registration uint64, status ledger.MachineStatus, flags byte) {
+	machine, instances := &t.machines[id], t.listHosted(id)
 	emit := func(kind history.Kind, detail string) {
 		t.emitEvent(history.Event{Kind: kind, Machine: t.machineIDs[id], Detail: detail})
 	}
-	if machine.isShown && machine.bootIndex != bootIndex {
+	if (flags^machine.flags)&recording.FlagStaysOff != 0 {
+		detail := history.DetailAllowOn
+		if flags&recording.FlagStaysOff != 0 {
+			detail = history.DetailStayOff
+		}
+		emit(history.ControlApplied, detail)
+	}
+	isUnpowered := flags&recording.FlagUnpowered != 0
+	if machine.isShown && (machine.bootIndex != bootIndex || isUnpowered) {
 		for _, instance := range instances {
 			t.endProcess(instance)
 		}
@@ -143,11 +157,11 @@ func (t *translator) updateMachine(id region.MachineID, bootIndex, registration 
 		emit(history.AgentFaultBegin, silenceDetail)
 		machine.isShownSilent = true
 	}
-	if !machine.isShown && (status.IsConfirmed() || bootIndex > t.recoveryIndex && t.entry.Checkpoint == nil) {
+	if !machine.isShown && !isUnpowered && (status.IsConfirmed() || bootIndex > t.recoveryIndex && t.entry.Checkpoint == nil) {
 		emit(history.MachineBoot, "")
 		machine.isShown = true
 	}
-	machine.bootIndex, machine.registration, machine.status = bootIndex, registration, status
+	machine.bootIndex, machine.registration, machine.status, machine.flags = bootIndex, registration, status, flags
 	for _, instance := range instances {
 		t.showInstance(instance, false)
 	}

@@ -77,7 +77,7 @@ var promiseCoverage = []struct {
 	}},
 }
 
-func newVerdict(kind Kind, checked verify.Report) Verdict {
+func newVerdict(kind Kind, checked verify.Report, hasAlarm bool) Verdict {
 	verdict := Verdict{Report: checked, Limitations: []string{}}
 	for _, row := range promiseCoverage {
 		shown := row.byKind[kind]
@@ -85,6 +85,8 @@ func newVerdict(kind Kind, checked verify.Report) Verdict {
 			shown.status = StatusViolated
 		} else if row.promise == "P5" && kind == KindDrill && checked.LookupsChecked == 0 {
 			shown = coverage{StatusNotShown, "No lookup was answered."}
+		} else if row.promise == "P2" && kind == KindLedger && hasAlarm {
+			shown = coverage{StatusNotShown, "The grants were checked without the watts of a machine that was believed off, and was on."}
 		}
 		verdict.Promises = append(verdict.Promises, Promise{row.promise, row.title, shown.status, shown.basis})
 	}

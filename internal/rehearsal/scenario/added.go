@@ -12,5 +12,8 @@ func (s *Scenario) GetStart(service region.ServiceID, ordinal region.InstanceInd
 	if int(service) < len(s.Starts) && int(ordinal) < len(s.Starts[service]) {
 		return s.Starts[service][ordinal]
 	}
+	if s.HasRealStarts {
+		return Start{}
+	}
 	return Start{Duration: estimate}
 }

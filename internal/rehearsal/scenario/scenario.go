@@ -18,6 +18,9 @@ const Always = math.MaxInt32
 
 // Scenario is a valid scenario, resolved against one manifest. All times are scenario time.
 type Scenario struct {
+	// HasRealStarts means that the manifest's commands run. Starts then holds lower bounds.
+	HasRealStarts bool
+
 	Boot   []time.Duration // indexed by region.MachineID
 	Starts [][]Start       // indexed by region.ServiceID, then region.InstanceIndex
 	Faults []Fault         // ordered by At, then by declaration
@@ -103,4 +106,14 @@ func NewDefault(declared *manifest.Manifest) *Scenario {
 		}
 	}
 	return result
+}
+
+// WithRealStarts returns a copy for a run of the manifest's commands, in which any start may succeed at once.
+func (s *Scenario) WithRealStarts() *Scenario {
+	result := *s
+	result.HasRealStarts, result.Starts = true, make([][]Start, len(s.Starts))
+	for id, starts := range s.Starts {
+		result.Starts[id] = make([]Start, len(starts))
+	}
+	return &result
 }

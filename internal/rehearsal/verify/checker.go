@@ -31,6 +31,8 @@ type Checker struct {
 	ledger    ledgerHealth
 	hasBooted bool // any machine
 	detection detectionState
+	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
+	stayOffEnds map[region.MachineID]clock.Instant
 	// silentMachines have had an agent fault or a suspension.
 	silentMachines []region.MachineID
 	groupChecks    []groupCheck   // in time order
@@ -40,7 +42,7 @@ type Checker struct {
 // NewChecker returns a checker for the run that header describes.
 func NewChecker(layout *topology.Topology, header history.Header) *Checker {
 	c := &Checker{
-		layout: layout.Fork(), header: header, now: distantPast,
+		layout: layout.Fork(), header: header, now: distantPast, stayOffEnds: map[region.MachineID]clock.Instant{},
 		report:    Report{ViolationsByRule: map[string]int{}, FirstViolations: []Violation{}},
 		instances: slices.Repeat([]instanceState{{readyEnd: distantPast, earliestGrant: header.Origin}}, len(layout.ServiceOf)),
 		ledger:    ledgerHealth{nodes: map[region.NodeID]nodeState{}, majorityLoss: clock.Never},
@@ -101,6 +103,8 @@ func (c *Checker) checkEvent(event *history.Event) error {
 		c.observeEnvironment(event)
 	case c.protocol == nil && event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady:
 		c.applyMinReady(event)
+	case c.protocol == nil && event.IsStayOffChange():
+		c.applyStayOff(event.Machine, event.Detail == history.DetailStayOff)
 	case c.protocol != nil && event.Kind == history.PlanActivated:
 		return c.activatePlan(event)
 	case c.protocol != nil:

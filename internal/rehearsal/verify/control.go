@@ -22,8 +22,6 @@ type controlState struct {
 	preempted     map[grantKey]region.LedgerIndex
 	evicted       map[grantKey]bool
 	wasFenced     map[region.MachineID]bool
-	// stayOffEnds has, for each machine that was attested to stay off, when that ended, or clock.Never.
-	stayOffEnds map[region.MachineID]clock.Instant
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[grantKey]clock.Instant
 	gateOpenings gateOpenings

@@ -19,18 +19,15 @@ func (c *Checker) checkAutomaticFence(machine region.MachineID, ledgerIndex regi
 }
 
 func (c *Checker) applyStayOff(machine region.MachineID, staysOff bool) {
-	c.protocol.controls.stayOffEnds[machine] = c.now
+	c.stayOffEnds[machine] = c.now
 	if staysOff {
-		c.protocol.controls.stayOffEnds[machine] = clock.Never
+		c.stayOffEnds[machine] = clock.Never
 	}
 }
 
 // sumAttestedIdleWatts returns the idle_watts of the machines in a domain that were attested to stay off at or after moment.
 func (c *Checker) sumAttestedIdleWatts(domain region.DomainID, moment clock.Instant) (watts region.Milliwatts) {
-	if c.protocol == nil {
-		return 0
-	}
-	for machine, end := range c.protocol.controls.stayOffEnds {
+	for machine, end := range c.stayOffEnds {
 		if end >= moment && slices.Contains(c.layout.Ancestors[machine], domain) {
 			watts += c.layout.Machines[machine].IdleWatts
 		}

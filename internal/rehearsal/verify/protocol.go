@@ -45,7 +45,6 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		controls: controlState{
 			waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]region.LedgerIndex{},
 			evicted: map[grantKey]bool{}, wasFenced: map[region.MachineID]bool{},
-			stayOffEnds: map[region.MachineID]clock.Instant{},
 		},
 		agents:  make([]agentState, len(layout.Machines)),
 		grants:  make([]grantState, len(layout.ServiceOf)),

@@ -36,13 +36,15 @@ func checkPlacement(state *ledger.State) client.Check {
 	}
 	for _, id := range compiled.Order {
 		service, expectedCount := &compiled.Services[id], state.ReadySet().CountReadyReplacements(id)
+		hasForeignInstance := state.IsStandby()
 		for _, instance := range service.Instances {
-			if !state.CanProbe(instance) || state.ReadySet().IsReady(instance) {
+			isForeign := state.IsStandby() || state.GetMachine(compiled.Instances[instance].Machine).Owner == ledger.OwnerScheduler
+			hasForeignInstance = hasForeignInstance || isForeign
+			if !isForeign || !state.CanProbe(instance) || state.ReadySet().IsReady(instance) {
 				expectedCount++
 			}
 		}
-		isForeign := len(service.Instances) > 0 && state.GetMachine(compiled.Instances[service.Instances[0]].Machine).Owner == ledger.OwnerScheduler
-		if (state.IsStandby() || isForeign) && expectedCount < service.MinReady && service.Type != manifest.TypeOneshot {
+		if hasForeignInstance && expectedCount < service.MinReady && service.Type != manifest.TypeOneshot {
 			findings = append(findings, fmt.Sprintf("%s has %d ready of min_ready %d", service.Name, state.ReadySet().CountReady(id), service.MinReady))
 		}
 	}

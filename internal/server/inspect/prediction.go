@@ -82,7 +82,7 @@ func (d *Diagnosis) predictRecovery() *forecast.Prediction {
 	return forecast.Predict(d.buildForecastInput())
 }
 
-// FindCriticalPath returns the chain of services that is predicted to finish last.
+// FindCriticalPath returns the chain of services that would finish last with unlimited power.
 func (d *Diagnosis) FindCriticalPath() []client.PathStep {
 	if !d.hasForecast() {
 		return []client.PathStep{}

@@ -3,6 +3,8 @@
 package recording
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/lumenpb"
@@ -14,6 +16,12 @@ const segmentVersion, timelineVersion = 2, 1
 // Entry is what one ledger entry changed, or a checkpoint of the whole state. All nodes record the same changes.
 type Entry = lumenpb.RecordedEntry
 
+// The bits of Entry.MachineFlags.
+const (
+	FlagStaysOff byte = 1 << iota
+	FlagUnpowered
+)
+
 // entryBuilder copies records from a state.
 type entryBuilder struct {
 	*Entry
@@ -22,7 +30,7 @@ type entryBuilder struct {
 }
 
 func newEntryBuilder(state *ledger.State) *entryBuilder {
-	return &entryBuilder{Entry: &Entry{Index: uint64(state.Index()), Time: int64(state.Time())}, state: state}
+	return &entryBuilder{Entry: &Entry{Index: uint64(state.Index()), Time: int64(state.Time()), IsPaused: state.IsPaused()}, state: state}
 }
 
 func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.Changes) *Entry {
@@ -40,7 +48,7 @@ func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.C
 	for i := range batch.Registrations {
 		b.addMachine(batch.Registrations[i].Machine)
 	}
-	for _, id := range changes.Statuses {
+	for _, id := range slices.Concat(changes.Statuses, changes.StayOffs, changes.Unpowered) {
 		b.addMachine(id)
 	}
 	if changes.BudgetChanged {
@@ -97,6 +105,14 @@ func (b *entryBuilder) addMachine(id region.MachineID) {
 	record := b.state.GetMachine(id)
 	b.Machines, b.MachineStatuses = append(b.Machines, uint32(id)), append(b.MachineStatuses, byte(record.Status))
 	b.BootIndexes, b.Registrations = append(b.BootIndexes, uint64(record.BootIndex)), append(b.Registrations, uint64(record.Registration))
+	var flags byte
+	if record.StaysOff {
+		flags |= FlagStaysOff
+	}
+	if record.IsUnpowered {
+		flags |= FlagUnpowered
+	}
+	b.MachineFlags = append(b.MachineFlags, flags)
 }
 
 func (b *entryBuilder) addBudgets() {

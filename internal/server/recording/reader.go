@@ -76,6 +76,9 @@ func (m *merger) readSegment(segment Segment) error {
 			if err := proto.Unmarshal(message, entry); err != nil {
 				return err
 			}
+			if len(entry.MachineFlags) == 0 { // earlier releases wrote none
+				entry.MachineFlags = make([]byte, len(entry.Machines))
+			}
 			if err := m.mergeEntry(entry); err != nil {
 				return fmt.Errorf("ledger index %d: %w", entry.Index, err)
 			}
@@ -121,7 +124,7 @@ func (m *merger) mergeEntry(entry *Entry) (err error) {
 
 func checkColumns(entry *Entry, compiled *plan.Plan) error {
 	isValid := column.HaveLength(len(entry.InstanceSteps), len(entry.Generations), len(entry.Phases)) &&
-		column.HaveLength(len(entry.Machines), len(entry.MachineStatuses), len(entry.BootIndexes), len(entry.Registrations)) &&
+		column.HaveLength(len(entry.Machines), len(entry.MachineStatuses), len(entry.MachineFlags), len(entry.BootIndexes), len(entry.Registrations)) &&
 		len(entry.PreparedInstances) == len(entry.PreparationGenerations) && column.AreBelow(entry.PreparedInstances, len(compiled.Instances)) &&
 		column.AreBelow(entry.Machines, len(compiled.Machines)) && (entry.Checkpoint == nil || entry.Checkpoint.Speed > 0)
 	var id int32

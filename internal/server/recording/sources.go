@@ -28,6 +28,8 @@ type Collection struct {
 	Problems []error
 	// HasLeader means that no other node has later entries.
 	HasLeader bool
+	// LeaderTimes has, for files, by recovery, the last ledger time at which one of the nodes knew of a leader.
+	LeaderTimes map[uint64]time.Duration
 }
 
 // CollectFromCluster lists the segments of every ledger node that answers. Each is downloaded when it is first loaded.
@@ -75,7 +77,7 @@ func (c *Collection) addNode(ctx context.Context, operator *client.Operator, nod
 
 // CollectFromDirectories lists the segments in the data directories of ledger nodes, or in their recording directories.
 func CollectFromDirectories(directories []string) (*Collection, error) {
-	collection := &Collection{}
+	collection := &Collection{LeaderTimes: map[uint64]time.Duration{}}
 	for _, directory := range directories {
 		if _, err := os.Stat(filepath.Join(directory, DirectoryName)); err == nil {
 			directory = filepath.Join(directory, DirectoryName)
@@ -86,6 +88,9 @@ func CollectFromDirectories(directories []string) (*Collection, error) {
 		} else if len(segments) == 0 {
 			return nil, fmt.Errorf("%s holds no recording; expected the data directory of a ledger node that has run", directory)
 		}
+		saved := ReadSavedTime(directory)
+		recovery := uint64(saved.RecoveryIndex)
+		collection.LeaderTimes[recovery] = max(collection.LeaderTimes[recovery], saved.LedgerTime-saved.LeaderlessDuration)
 		for _, segment := range segments {
 			path := filepath.Join(directory, segment.Name)
 			collection.Segments = append(collection.Segments, Segment{segment, path, sync.OnceValues(func() ([]byte, error) { return os.ReadFile(path) })})

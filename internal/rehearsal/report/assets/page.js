@@ -10,6 +10,7 @@ const PATH_PARTS = [
   { label: 'Waiting for power', style: 'hatched', getSeconds: (step) => step.power_seconds },
   { label: 'Waiting for a start limit', style: 'dotted', getSeconds: (step) => step.start_limits_seconds },
   { label: 'Waiting for an operator', style: 'warning-fill', getSeconds: (step) => step.operator_seconds },
+  { label: 'No ledger quorum', style: 'bad-fill', getSeconds: (step) => step.ledger_seconds ?? 0 },
   { label: 'Other waits', style: 'pale', getSeconds: (step) => step.other_seconds },
   { label: 'Starting, and soft timeouts', style: 'solid', getSeconds: (step) => step.dependencies_seconds + step.starting_seconds },
 ];
@@ -27,8 +28,10 @@ function describeKind({ kind, speed, recovery, created, elapsed_seconds: elapsed
 }
 
 // formatHeadline never says "serving" alone while a service is unserved.
-function formatHeadline({ serving_seconds: servingSeconds, services_unserved: unservedCount, end_seconds: endSeconds, verdict }) {
+function formatHeadline({ serving_seconds: servingSeconds, services_unserved: unservedCount, end_seconds: endSeconds, later_outage: laterOutage, lacks_leader: lacksLeader, verdict }) {
   if (verdict.violations > 0) return 'A promise was broken';
+  if (laterOutage) return 'Not serving since a later outage';
+  if (lacksLeader && servingSeconds == null) return 'No quorum: the present state is unknown';
   if (servingSeconds == null) return `Not serving after ${formatDuration(endSeconds)}`;
   return `${unservedCount > 0 ? 'Partly serving' : 'Serving'} after ${formatDuration(servingSeconds)}`;
 }
@@ -124,7 +127,7 @@ function showCriticalPath({ critical_path: { total, steps } }) {
       ['Ready at', (step) => formatDuration(step.ready_seconds), 'number'],
       ['', createStepBar, 'wide-column'],
       ['Start took', (step) => formatDuration(step.dependencies_seconds + step.starting_seconds), 'number'],
-      ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.operator_seconds + step.other_seconds), 'number'],
+      ['Waited', (step) => formatDuration(step.power_seconds + step.start_limits_seconds + step.operator_seconds + (step.ledger_seconds ?? 0) + step.other_seconds), 'number'],
       ['Constraint', (step) => step.constraint],
     ], steps.slice(0, MAX_PATH_ROWS), 'No instance became ready.'),
     describeOmission(steps, MAX_PATH_ROWS));

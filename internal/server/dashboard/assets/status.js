@@ -131,7 +131,7 @@ const formatForecast = (seconds) => formatDuration(seconds < 90 ? 5 * Math.ceil(
 function describeOutlook({ state, forecast, services, waits_for: waitsFor, serving_seconds: servingSeconds }) {
   switch (state) {
     case 'serving': return servingSeconds == null ? 'The region is serving' : `Serving after ${formatDuration(servingSeconds)}`;
-    case 'stalled': return 'Stalled: nothing moves without an operator';
+    case 'stalled': return 'Stalled: nothing is making progress';
     case 'paused': return 'Paused: nothing new starts';
     case 'stopped': return 'Stopped by an operator';
     case 'unknown': return 'The present state is unknown';
@@ -153,7 +153,7 @@ function showSummary(progress, isStale) {
       isUnderWay && progress.waits_for && wrapIn('p', `It waits for this, with no known end: ${progress.waits_for}.`),
       !isStale && progress.stall_count > 0 && progress.state !== 'stalled' && wrapIn('p', createBadge('bad', formatQuantity(progress.stall_count, 'stall')),
         isUnderWay ? ' may delay this: see the blockers.' : ': see the blockers.'),
-      wrapIn('p', isStale ? `These figures are from ${elapsed} into the recovery.` : `Began ${elapsed} ago. `,
+      wrapIn('p', isStale ? getAgeSeconds() != null && `These figures are from ${elapsed} into the recovery.` : `Began ${elapsed} ago. `,
         isUnderWay && (progress.idle_seconds >= 30 || rate <= 0
           ? `Nothing has become ready for ${formatDuration(Math.round(progress.idle_seconds))}.`
           : `${formatQuantity(Number((60 * rate).toPrecision(2)), 'instance')} ready per minute.`)),
