@@ -178,3 +178,14 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A stop outlasted lumen recover and lumen resume](repair-70-stop-outlasts-resume.md)
 - [lumen recover from backups reinstated a fence that had ended](repair-71-ended-fence.md)
 - [After lumen recover an after_fence instance never started](repair-72-stall-after-recover.md)
+- [A report called P2 violated after `stay-off` or a shared feed](reports-06-false-budget-violation.md)
+- [A report described the previous recovery while every machine was dark](reports-07-report-of-previous-recovery.md)
+- [A report from files omitted stalls, and gave false causes](reports-12-report-from-files.md)
+- [A run beat its bounds, and the critical path did not add up](reports-13-bound-and-path.md)
+- [A drill of real services had findings for healthy ones](reports-16-real-drill-verdict.md)
+- [The report said "Not serving" of a region that served](pages-01-dead-machine.md)
+- [A lowered `min_ready` counted from time 0](pages-02-lowered-min-ready.md)
+- [The report blamed a lost quorum on power and on services](pages-04-ledger-outage.md)
+- [The report credited an unrelated action with ending a stall](pages-05-unrelated-action.md)
+- [A false fence and an empty trace passed](reports-false-all-clear.md)
+- [Wrong error statuses, readable Raft files, and leaked sockets](clients-10-statuses-modes-sockets.md)

@@ -35,3 +35,15 @@ func TestBudgetThatNoOrderFitsIsInfeasible(t *testing.T) {
 		}
 	}
 }
+
+func TestPlacementJudgesEachInstanceByItsOwnMachine(t *testing.T) {
+	state := ledger.NewState(regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: db, port: 9000, machines: [m1, m2], min_ready: 2}]"))
+	applyBatch := func(batch ledger.Batch) { state.Apply(state.Index()+1, 1, &batch) }
+	applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 0, BootID: "first", Nonce: 1}, {Machine: 1, BootID: "first", Nonce: 1}}})
+	applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionHandover, IsForced: true}}})
+	applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionArm}}})
+	applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 0, Previous: state.GetMachine(0).Registration, BootID: "second", Nonce: 2}}})
+	if findings := checkPlacement(state).Findings; len(findings) != 1 || state.IsStandby() || state.GetMachine(0).Owner == ledger.OwnerScheduler {
+		t.Errorf("findings = %q, expected db, with only m2 handed over", findings)
+	}
+}
