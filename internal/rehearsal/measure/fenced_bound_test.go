@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 func TestBoundAllowsAReplacementAfterAnAutomaticFence(t *testing.T) {
-	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1], replace: after_fence}`, "")
+	// Beside 100 other instances, the 99% do not need the late one.
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1], replace: after_fence}, {name: web, machines: [`+strings.Repeat("m2, ", 100)+`]}`, "")
 	declared.Fencing.Command = []string{"true"}
 	played.Boot[0] = time.Hour
 	if bound, expected := Analyze(topology.New(declared), played).Bound, manifest.DefaultReplaceAfter+30*time.Second; bound != expected {
