@@ -57,13 +57,12 @@ func newBootedLog(t *testing.T, text string, machines ...region.MachineID) *test
 
 func TestWattsFreedByStayOffAreNoViolation(t *testing.T) {
 	log := newBootedLog(t, `
-domains: [{name: site, budget_watts: 350}]
+domains: [{name: site, budget_watts: 300}]
 machines:
 - {name: m1, address: 127.1.0.1, domain: site, idle_watts: 100}
 - {name: m2, address: 127.1.0.2, domain: site, idle_watts: 100}
 services: [{name: db, machines: [m1], start_watts: 150}]
 `, 0)
-	log.applyBatch(0, ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, 300*region.Watt)}})
 	log.applyControl(time.Second, ledger.ActionStayOff, target.Machine, 1)
 	log.startInstance(time.Second, time.Second, 0)
 	expectSummary(t, log.buildReport(t), false, "P2 held")
