@@ -121,8 +121,8 @@ At commit `4c571bd` the offset was 150,000, and the regions were 2,000,000 to 2,
 | Seed 10,401,584 (the checker's P3) | Instances of one service shared a machine without a port. After row reuse, a rollback removed the starting one and added one with the same placement under a new ID. | The checker was wrong: `Restore` rightly pairs duplicates by data directory. The rule now accepts the directories of an earlier version, which [is still too wide](independent-check.md). |
 
 With those remedies the same seeds and regions ran again, at `daab0e8` and `7134ac5`, which differ only in that rule. All regions pass, and no seed has a violation.
-**Seed 10,152,587 now stalls, and is open.** An instance that the ledger would admit gets no grant, on a machine where a replacement has just become ready. It is probably parked behind
-`max_starts`, as in seed 10,152,353, whose remedy covers only one of the ways in which a replacement frees a slot. That cause is not verified.
+**Seed 10,152,587 then stalled.** An instance that the ledger would admit gets no grant, on a machine where a replacement has just become ready. It is probably parked behind
+`max_starts`, as in seed 10,152,353, whose remedy covers only one of the ways in which a replacement frees a slot. That guess was wrong: the cause was [a reservation for a group that could never start](bugs/scheduler-06-reservation-without-start.md).
 
 The full-size regions showed two costs that no small one could. The search for a replacement's conflict ran for each replacement at each change, which made seed 3 of `benchmarks/lostmachines`
 take about 8 minutes instead of 2.5. It now runs when the record changes. The same region also settled 13% later than at commit `10da736`, with or without dead machines, after changes to the order of starts.
