@@ -85,10 +85,10 @@ func (g *gateFiles) startAccess(access func()) {
 }
 
 // synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at a later call.
+// The waiter is reported under every owner, so that the ledger knows of it at the moment of a handover.
 func (p *process) synchronizeGate(core *Core) {
-	switch owner := core.GetOwner(); {
-	case owner == ledger.OwnerLumen:
-	case owner == ledger.OwnerScheduler && !p.gate.isMarkedOpen.Load():
+	switch {
+	case core.GetOwner() == ledger.OwnerScheduler && !p.gate.isMarkedOpen.Load():
 		if !p.gate.isOpen.Swap(true) {
 			close(p.gate.opened)
 		}

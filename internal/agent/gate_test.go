@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // P2: without this report, evidence that the machine is off frees none of its watts.
@@ -53,4 +55,15 @@ func TestGateOutlastsAFailureToWriteItsMarker(t *testing.T) {
 			t.Fatalf("error = %v, expected a closed gate with the marker of its waiter", err)
 		}
 	})
+}
+
+// Otherwise lumen doctor reports a missing gate until the first heartbeat after a handover.
+func TestGateWaiterIsReportedBeforeTheHandover(t *testing.T) {
+	core := newTestAgent(t).Core
+	p := &process{}
+	p.gate.hasWaiter.Store(true)
+	p.synchronizeGate(core)
+	if core.GetOwner() != ledger.OwnerLumen || !core.isAtGate {
+		t.Fatalf("owner = %v and isAtGate = %t, expected a reported waiter on a machine of Lumen", core.GetOwner(), core.isAtGate)
+	}
 }

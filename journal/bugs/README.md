@@ -189,3 +189,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The report credited an unrelated action with ending a stall](pages-05-unrelated-action.md)
 - [A false fence and an empty trace passed](reports-false-all-clear.md)
 - [Wrong error statuses, readable Raft files, and leaked sockets](clients-10-statuses-modes-sockets.md)
+- [lumen doctor reported a missing gate right after a handover](doctor-gate-reported-late.md)
