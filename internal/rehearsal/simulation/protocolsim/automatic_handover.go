@@ -78,7 +78,7 @@ func (s *simulation) awaitCondition(findDifference func() string) {
 	}
 }
 
-// findDueHandover returns "" once each closed gate is explained by a budget, a replacement or a region that does not serve.
+// findDueHandover returns "" once each closed gate is explained by a budget, a replacement, a refused service or a region that does not serve.
 func (s *simulation) findDueHandover() string {
 	state := s.invariants.getLatestEntry().state
 	var closed, fitting []*machine
@@ -100,7 +100,7 @@ func (s *simulation) findDueHandover() string {
 	switch {
 	case state.IsStandby() && len(fitting) > 0:
 		return "the gate of " + fitting[0].name + " fits the budgets and is closed"
-	case !state.IsStandby() && len(closed) > 0 && isServing(state) && s.canStartAtOnce(state, closed...):
+	case !state.IsStandby() && len(closed) > 0 && isServing(state) && !hasUnreadyExcludedService(state) && s.canStartAtOnce(state, closed...):
 		return "the region serves and is armed"
 	default:
 		return ""

@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // checkAutomaticHandover checks a new entry against the earlier entries, which end at position.
@@ -69,11 +70,23 @@ func (s *simulation) checkHandoverConditions(earlier []appliedEntry) {
 	switch {
 	case !hasServed || !isServing(state):
 		s.reportFailure("early handover: the region has not served for %v at index %d", s.plan.HandoverAfter, state.Index())
+	case hasUnreadyExcludedService(state):
+		s.reportFailure("handover of a refused service: it would start without its dependencies at index %d", state.Index())
 	case state.HasPauseOrStop() || len(closed) == 0:
 		s.reportFailure("overruled operator: the handover after index %d ends a pause, a stop or an arming", state.Index())
 	case !canRunAll:
 		s.reportFailure("handover on a short supply: the declared instances exceed a budget at index %d", state.Index())
 	}
+}
+
+// hasUnreadyExcludedService reports whether an open gate would start a refused or blocked service (P1, P4).
+func hasUnreadyExcludedService(state *ledger.State) bool {
+	for id, service := range state.Plan().Services {
+		if service.Admission != plan.Admitted && len(service.Instances) > 0 && !state.ReadySet().IsServiceReady(region.ServiceID(id)) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkAutomaticOpening leaves the budgets to verify.

@@ -85,13 +85,13 @@ func (s *simulation) followHandover(m *machine, output *agent.Output) {
 	if len(output.Launches) > 0 && slices.ContainsFunc(s.machines, func(other *machine) bool { return len(other.foreign) > 0 }) {
 		s.result.Counts["launch beside the normal scheduler"]++
 	}
-	switch owner := m.core.GetOwner(); {
-	case owner == ledger.OwnerUndecided && m.isAtGate:
-		m.core.NoteGateWaiter()
-	case owner == ledger.OwnerScheduler && !m.isGateOpen:
+	switch {
+	case m.core.GetOwner() == ledger.OwnerScheduler && !m.isGateOpen:
 		s.noteStep(m.process, "open gate")
 		s.checkGateAfterOutage(m)
 		m.process.addEffect(func() { m.isGateOpen, m.hasRun = true, true })
+	case m.isAtGate:
+		m.core.NoteGateWaiter()
 	}
 }
 
