@@ -47,6 +47,10 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The first pod of a rollout changed the probe of all](connectors-60-rollout-probe.md)
 - [Declarations of a pod were dropped without a note](connectors-63-dropped-declarations.md)
 - [An edge passed to another namespace's service](connectors-70-edge-to-other-namespace.md)
+- [An orphaned pod took the service name from its workload](connectors-80-orphaned-pod.md)
+- [A deleted workload hid that of the default namespace](connectors-81-deleted-workload.md)
+- [An approval applied the removal of a dependent](connectors-82-approval-of-dependent.md)
+- [lumen doctor passed without plan.bin or raft/store](reports-83-missing-plan-or-store.md)
 - [A shared port made an instance ready](earlier-1.6-shared-port.md)
 - [The memory for a flow mapping was underestimated](earlier-2.17-keys-without-values.md)
 - [An instance whose settings were lost was never probed](earlier-2.8-unprobed-instance.md)

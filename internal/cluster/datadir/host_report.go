@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -12,6 +13,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/version"
+	"lumen.example/lumen.git/internal/consensus/storage"
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
@@ -51,13 +53,17 @@ func (d *Directory) checkStorage() error {
 	if _, err := Open(d.Path); err != nil {
 		return fmt.Errorf("the next start would fail: %w", err)
 	}
+	if d.Config.Identity.Role == pki.RoleLedger {
+		for _, path := range []string{filepath.Join(d.Path, PlanFile), storage.GetStorePath(d.GetRaftDirectory())} {
+			if _, err := os.Stat(path); err != nil {
+				return fmt.Errorf("the next start needs a missing file: %w", err)
+			}
+		}
+	}
 	// A subdirectory may be a mount point or a symbolic link.
 	for _, path := range []string{d.Path, d.GetRaftDirectory(), d.GetWitnessDirectory()} {
 		var statistics unix.Statfs_t
-		isRequired := path == d.GetRaftDirectory() && d.Config.Identity.Role == pki.RoleLedger
-		if err := unix.Statfs(path, &statistics); err != nil && isRequired {
-			return fmt.Errorf("%s: %w", path, err)
-		} else if err != nil {
+		if unix.Statfs(path, &statistics) != nil {
 			continue
 		}
 		if problem := describeStorageProblem(path, &statistics); problem != "" {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/consensus/storage"
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
@@ -25,7 +26,7 @@ func TestStorageProblemNamesItsCause(t *testing.T) {
 }
 
 func TestReportNamesADirectoryThatCannotStart(t *testing.T) {
-	for _, name := range []string{pki.KeyFile, RaftDirectory} {
+	for _, name := range []string{pki.KeyFile, RaftDirectory, PlanFile, storage.GetStorePath(RaftDirectory)} {
 		declared, _ := loadRegion(t)
 		directory, err := Open(createCluster(t).GetNodeDirectory(declared.Orchestrator.Nodes[0].Name))
 		requireNoError(t, err)

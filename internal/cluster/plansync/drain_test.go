@@ -55,3 +55,26 @@ func TestMisspelledBaseDomainFailsTheChange(t *testing.T) {
 		t.Errorf("error = %v, expected %q", err, expected)
 	}
 }
+
+func TestOrphanedPodStaysInItsService(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "web-2"}, "spec": {"nodeName": "n2",
+		"initContainers": [{"name": "lumen-wait", "command": ["lumend", "wait", "--address=10.1.0.1", "web"]}]}}`))
+	for range 2 {
+		r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)")
+	}
+}
+
+func TestDeletedWorkloadDoesNotHideThatOfTheDefaultNamespace(t *testing.T) {
+	buildShopPod := func(name, dependency string) (kubernetes.Kind, kubernetes.Item) {
+		return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": %q, "namespace": "shop",
+			"annotations": {"lumen.example/depends-on": %q}}, "spec": {"nodeName": "n1"}}`, name, dependency))
+	}
+	r := newShopRegion(t, "")
+	r.PutItem(convertObject(kubernetes.KindNamespace, `{"metadata": {"name": "shop"}}`))
+	r.PutItem(buildShopPod("db", ""))
+	r.PutItem(buildShopPod("cart", "db"))
+	r.expectPlan("n1@a n2@b cart.shop(1 n1 >db.shop) db(40 n1) db.shop(1 n1) web(1 n1 n2 >db)")
+	r.DeleteItem(buildShopPod("db", ""))
+	r.expectPlan("n1@a n2@b cart.shop(1 n1 >db) db(40 n1) web(1 n1 n2 >db)")
+}

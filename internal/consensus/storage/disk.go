@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,9 @@ type Disk struct {
 	watermark     vfs.File   // nil while Create fills the store
 	snapshotMutex sync.Mutex // a local and a received snapshot can have the same index
 }
+
+// GetStorePath returns the path of the store in a node's directory.
+func GetStorePath(directory string) string { return filepath.Join(directory, storeName) }
 
 // Create makes a new store in directory and lets populate fill it. It fails if a store exists.
 func Create(fileSystem vfs.FS, directory string, populate func(Store) error) error {

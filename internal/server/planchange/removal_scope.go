@@ -7,6 +7,9 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
+// edgeKeyFlag marks the key of a service's edges, so that the approved removal of an edge covers none of the dependent's instances.
+const edgeKeyFlag = 1 << 31
+
 // measureLosses returns what next takes from each machine and service of active, by the keys of ledger.RemovalHold.Scope.
 func measureLosses(active, next *plan.Plan) map[uint32]plan.Size {
 	losses, edgeLosses := map[uint32]plan.Size{}, map[int]int32{}
@@ -23,24 +26,31 @@ func measureLosses(active, next *plan.Plan) map[uint32]plan.Size {
 	}
 	for id := range active.Services {
 		former, present := &active.Services[id], &next.Services[id]
-		loss := plan.Size{plan.SizeInstances: int32(max(0, len(former.Instances)-len(present.Instances))), plan.SizeEdges: max(0, edgeLosses[id])}
+		loss := plan.Size{plan.SizeInstances: int32(max(0, len(former.Instances)-len(present.Instances)))}
 		if former.Admission != plan.Removed && present.Admission == plan.Removed {
 			loss[plan.SizeServices] = 1
 		}
 		if loss != (plan.Size{}) {
 			losses[uint32(2*id)] = loss
 		}
+		if count := edgeLosses[id]; count > 0 {
+			losses[uint32(2*id)|edgeKeyFlag] = plan.Size{plan.SizeEdges: count}
+		}
 	}
 	return losses
 }
 
 // coversLosses is false if the losses outside the scope of hold are all of them, or a large removal by themselves.
+// Edges count as an overlap only if nothing else is lost.
 func coversLosses(hold ledger.RemovalHold, active *plan.Plan, losses map[uint32]plan.Size) bool {
 	size := active.MeasureSize()
-	remainder, overlaps := size, false
+	remainder, overlaps, hasOnlyEdges := size, false, true
+	for key := range losses {
+		hasOnlyEdges = hasOnlyEdges && key&edgeKeyFlag != 0
+	}
 	for key, loss := range losses {
 		if _, isCovered := slices.BinarySearch(hold.Scope, key); isCovered {
-			overlaps = true
+			overlaps = overlaps || hasOnlyEdges || key&edgeKeyFlag == 0
 			continue
 		}
 		for kind := range loss {

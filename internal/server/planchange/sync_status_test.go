@@ -54,3 +54,19 @@ func TestApprovalCoversNoRemovalOfOtherServices(t *testing.T) {
 	l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "")
 	l.expectRefusal(syncServices("web", "first"), "second")
 }
+
+func TestApprovalCoversNoRemovalOfADependent(t *testing.T) {
+	l := newSyncedLedger(t, 20)
+	syncServices := func(services ...string) error {
+		declared := strings.Join(column.Map(append(services, "web"), func(service string) string {
+			return "{name: " + service + ", type: gated, machines: [" + strings.Repeat("m1,", 20) + "]}"
+		}), ",")
+		return l.declarePlan(newSyncRequest(), regiontest.CompilePlan(t, formatSyncedMachines()+"services: ["+declared+"]"))
+	}
+	l.expectRefusal(syncServices("first", "second, depends_on: [first]"), "")
+	l.expectRefusal(syncServices("second"), "first")
+	l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "")
+	l.expectRefusal(syncServices("first"), "second")
+	l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "")
+	l.expectRefusal(syncServices("first"), "")
+}

@@ -132,7 +132,7 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 		workloads = c.keepUnplacedWorkloads(imported, workloads)
 	}
 	names := serviceNames{}
-	for _, key := range slices.Concat(c.skippedWorkloads, slices.Collect(maps.Keys(c.formerServices))) {
+	for _, key := range c.skippedWorkloads {
 		names[key] = ""
 	}
 	for _, set := range c.podSets {
@@ -167,7 +167,7 @@ func (c *Cluster) listWorkloads(imported *manifest.Import) (workloads []*workloa
 			workloads = append(workloads, new(*set.getSummary()))
 		}
 	}
-	nameWorkloads(imported, workloads)
+	workloads = nameWorkloads(imported, workloads)
 	restrictByClaims(imported, workloads, listValues[volume](c.values[KindVolume]))
 	return workloads
 }

@@ -74,7 +74,7 @@ func (o Options) findWorkload(object *Object, controller ownerReference) workloa
 		key.kind, key.name = controller.Kind, cmp.Or(strings.TrimSuffix(controller.Name, "-"+hash), metadata.Name)
 	}
 	if name := findCalledService(object); name != "" && key.kind != annotatedKind && !strings.EqualFold(name, key.qualifyName(key.name)) && key.kind != "" {
-		key.kind, key.name = annotatedKind, name
+		key.kind, key.name = calledKind, name
 	}
 	if o.selectors != nil {
 		key.selection = o.selectors.encodeMatches(metadata.Labels)

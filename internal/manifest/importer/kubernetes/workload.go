@@ -17,6 +17,8 @@ const (
 	replicaSetKind   = "ReplicaSet"
 	// annotatedKind is that of the pods that name their service.
 	annotatedKind = "Annotated"
+	// calledKind is that of the pods whose init container names another service than their owner does.
+	calledKind = "Called"
 )
 
 // workloadKey identifies a controller. Its kind is empty for the pods that --service-label names.
@@ -33,7 +35,7 @@ func (k workloadKey) qualifyName(name string) string {
 }
 
 func (k workloadKey) formatName() string {
-	if k.kind == annotatedKind {
+	if k.kind == annotatedKind || k.kind == calledKind {
 		return k.name
 	}
 	return k.qualifyName(k.name)
@@ -154,27 +156,38 @@ func compareRecency(a, b pod) int {
 	return order
 }
 
-// nameWorkloads also sorts them.
-func nameWorkloads(imported *manifest.Import, workloads []*workload) {
+// mergePods adds the pods of other. It copies the slices, which are those of a podSet's summary.
+func (w *workload) mergePods(other *workload) {
+	w.placements, w.claims = slices.Concat(w.placements, other.placements), slices.Concat(w.claims, other.claims)
+	w.pendingCount, w.replace = w.pendingCount+other.pendingCount, selectStricter(w.replace, other.replace)
+}
+
+// nameWorkloads returns them sorted. It merges one of calledKind, such as an orphaned pod, into the workload that has its name.
+func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*workload) {
 	// A StatefulSet keeps a contested name, since data may be stored under it.
-	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1}
+	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1, calledKind: 1}
 	slices.SortFunc(workloads, func(a, b *workload) int {
 		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace),
 			strings.Compare(a.selection, b.selection))
 	})
-	isTaken := map[string]bool{}
-	for index, found := range workloads {
-		if former := workloads[max(0, index-1)]; former.selection != found.selection && former.namespace == found.namespace && former.name == found.name && former.kind == found.kind {
+	byName := map[string]*workload{}
+	for _, found := range workloads {
+		name := found.formatName()
+		if holder := byName[name]; found.kind == calledKind && holder != nil && !holder.isStatic && holder.selection == found.selection {
+			holder.mergePods(found)
+			continue
+		}
+		named = append(named, found)
+		if former := named[max(0, len(named)-2)]; former.selection != found.selection && former.namespace == found.namespace && former.name == found.name && former.kind == found.kind {
 			found.serviceName = former.serviceName
 			continue
 		}
-		name := found.formatName()
 		found.serviceName = name
-		for suffixed := found.name; isTaken[found.serviceName]; {
+		for suffixed := found.name; byName[found.serviceName] != nil; {
 			suffixed += "_" + strings.ToLower(found.kind) // Kubernetes allows no "_" in a name
 			found.serviceName = found.qualifyName(suffixed)
 		}
-		isTaken[found.serviceName] = true
+		byName[found.serviceName] = found
 		if found.serviceName != name {
 			imported.SetAsidef(found.position, "the workload of this pod is named %s, because another has its name; its pods need that name as the annotation lumen.example/service", found.serviceName)
 		}
@@ -182,4 +195,5 @@ func nameWorkloads(imported *manifest.Import, workloads []*workload) {
 			imported.AddNotef(found.position, "the indexes of %s differ from its ordinals, because the %d placed pods end at ordinal %d", found.serviceName, count, found.lastOrdinal)
 		}
 	}
+	return named
 }
