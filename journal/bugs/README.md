@@ -161,6 +161,9 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent restart ended the hold of a retired oneshot](gated-73-agent-restart-ends-hold.md)
 - [A gate never opened after a reboot in standby](gated-74-gate-waits-for-predecessor.md)
 - [A stop interrupted the child that saves a daemon's data](agent-70-stop-interrupts-final-save.md)
+- [A set-user-ID command ran hundreds of times under one grant](agent-80-setuid-command-with-hidepid.md)
+- [A dead service became ready at the endpoint of a former caller](gated-80-former-caller-revived.md)
+- [A healthy instance without a port was never probed](gated-81-exec-probe-not-run.md)
 - [A soft edge with machine scope was timed for the whole region](large-04-machine-scope-soft-edges.md)
 - [A move gave an instance a sibling's data directory](plans-70-move-takes-sibling-directory.md)
 - [A reused row lost the record of its data directory](plans-71-row-reuse-loses-directory.md)

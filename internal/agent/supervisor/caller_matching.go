@@ -196,7 +196,11 @@ func (s *Supervisor) findShadowedRows() map[region.InstanceID]bool {
 				spec.ServiceName, spec.Port = a.spec.ServiceName, a.spec.Port
 			}
 			target := probeTarget{strings.ToLower(spec.ServiceName), spec.Port}
-			isShadowed[row.Instance], isTaken[target] = !hasProcess && isTaken[target], true
+			isShadowed[row.Instance] = !hasProcess && isTaken[target]
+			// Declared instances without a port share no endpoint, and each exec probe gets its own LUMEN_INDEX.
+			if spec.Port != 0 || spec.Probe.Kind != manifest.ProbeExec || row.Instance.IsReplacement() {
+				isTaken[target] = true
+			}
 		}
 	}
 	return isShadowed
@@ -290,13 +294,19 @@ func (s *Supervisor) searchCallers(ctx context.Context, service string) {
 	}
 }
 
-// transferRow gives a failing instance to caller. If it has a grant, that closes first. The former caller stays a spare one.
+// transferRow gives a failing instance to caller. If it has a grant, that closes first. The former caller stays a spare one
+// only if it may still be starting. One that was ready has probably been deleted, and another program may get its endpoint (P5).
 func (s *Supervisor) transferRow(id region.InstanceID, caller CallerRecord) {
 	s.promoteCaller(caller)
 	if row, _ := s.findRow(id); row.Phase.IsOpen() {
-		s.keepGrantedCaller(s.attempts[id])
+		if !row.Phase.IsUnready() {
+			s.keepGrantedCaller(s.attempts[id])
+		}
 		s.attempts[id].gated.exited.set()
 	} else {
+		if o := s.observations[id]; o != nil && o.attempt.gated.hasLostReadiness {
+			s.matching.passed = slices.DeleteFunc(s.matching.passed, o.attempt.record.Caller.isSameCaller)
+		}
 		s.observedCallers[id] = caller
 	}
 }

@@ -146,3 +146,82 @@ func TestCallerThatLostItsInstanceWhileItFailedExpires(t *testing.T) {
 		t.Fatalf("caller ID = %q with an expiry time: %t, expected none", actual, hadExpiryTime)
 	}
 }
+
+// HA1
+func TestExecProbeWithoutAPortIsShadowedOnlyByAnAddedInstance(t *testing.T) {
+	t.Parallel()
+	spec, added := newPodSpec(0), region.NewReplacementID(1, 1)
+	spec.Probe.Kind = manifest.ProbeExec
+	m := newTestMachine(t, spec, spec)
+	m.settings.Specs[added] = spec
+	m.reopen()
+	for sibling, expected := range map[region.InstanceID]bool{0: false, added: true} {
+		m.MatchCallers([]region.InstanceState{buildRow(sibling, region.PhaseRunning), buildRow(1, region.PhaseIdle)})
+		m.mutex.Lock()
+		actual := m.matching.isShadowed[1]
+		m.mutex.Unlock()
+		if actual != expected {
+			t.Errorf("beside instance %d: isShadowed = %t, expected %t", sibling, actual, expected)
+		}
+	}
+}
+
+func (m *testMachine) hasPassedCaller(caller CallerRecord) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(m.matching.passed, caller.isSameCaller)
+}
+
+// P5: another program may get the endpoint of a deleted pod.
+func TestReplacedCallerIsKeptOnlyWhileItMayBeStarting(t *testing.T) {
+	t.Parallel()
+	for history, expected := range map[string]bool{"never ready": true, "ended": false, "called again": true} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			live, port := listenAsPod(t, "live")
+			former := newDeletedPod("former")
+			listener, err := net.Listen("tcp", netip.AddrPortFrom(former.Address, port).String())
+			requireSuccess(t, err)
+			defer listener.Close()
+			phases := []region.Phase{region.PhaseObserved, region.PhaseUnobserved}
+			if history == "never ready" {
+				listener.Close()
+				phases = phases[1:]
+			}
+			m := newTestMachine(t, newPodSpec(port))
+			m.reopen()
+			m.NotePassedCaller(former)
+			m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseUnobserved)})
+			m.Observe([]region.InstanceID{0})
+			m.expectGrantPhases(region.Grant{}, phases[0])
+			listener.Close()
+			m.expectGrantPhases(region.Grant{}, phases...)
+			if history == "called again" {
+				m.NotePassedCaller(former)
+			}
+			m.NotePassedCaller(live)
+			waitUntil(t, "the caller that listens", func() bool { return m.getObservedID(0) == "live" })
+			if actual := m.hasPassedCaller(former); actual != expected {
+				t.Fatalf("the former caller is kept: %t, expected %t", actual, expected)
+			}
+		})
+	}
+}
+
+// P5
+func TestReplacedCallerOfAnUnreadyGrantIsForgotten(t *testing.T) {
+	t.Parallel()
+	live, port := listenAsPod(t, "live")
+	m := newTestMachine(t, newPodSpec(port))
+	m.reopen()
+	caller, awaitRelease := newTestCaller(t)
+	caller.CallerRecord = newDeletedPod("deleted")
+	m.LaunchForCaller(firstGrant, caller)
+	awaitRelease()
+	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseUnready}})
+	m.NotePassedCaller(live)
+	m.expectPhases(region.PhaseExited)
+	if m.hasPassedCaller(caller.CallerRecord) {
+		t.Fatal("the former caller is kept")
+	}
+}

@@ -101,6 +101,8 @@ type gatedState struct {
 	restarted     latch // the caller has passed the open gate again
 	// finalPhase, if set, closes the grant without a signal or a stop_command, since only a caller is left of it.
 	finalPhase region.Phase
+	// hasLostReadiness is set while an observation fails after it has passed. The supervisor's mutex guards it.
+	hasLostReadiness bool
 }
 
 type repeatedCall struct {

@@ -86,6 +86,9 @@ func (a *attempt) observe(ctx context.Context) {
 	settings, reported := &a.spec.Probe, region.PhaseIdle
 	report := func(phase region.Phase) {
 		if phase != reported && ctx.Err() == nil {
+			a.supervisor.mutex.Lock()
+			a.gated.hasLostReadiness = reported == region.PhaseObserved
+			a.supervisor.mutex.Unlock()
 			reported = phase
 			a.supervisor.config.Report(region.InstanceState{Grant: a.grant, Phase: phase})
 		}

@@ -78,6 +78,11 @@ func (s *Supervisor) NotePassedCaller(caller CallerRecord) {
 				a.gated.restarted.set()
 			}
 		}
+		for _, o := range s.observations {
+			if o.attempt.gated.latest.isSameCaller(caller) {
+				o.attempt.gated.hasLostReadiness = false // it starts again
+			}
+		}
 		s.promoteCaller(caller)
 	})
 }
@@ -91,6 +96,7 @@ func (s *Supervisor) ForgetCaller(caller CallerRecord) {
 // deleted, and a probe would reach the new one (P5). Callers with disjoint ports may instead be two services of one guest.
 func (s *Supervisor) ClaimAddress(caller CallerRecord) {
 	if !caller.Address.IsValid() || caller.Address == s.config.Address || transport.MayHaveAddress(caller.Address) {
+		s.claimDynamicPort(caller)
 		return
 	}
 	ports := s.listCallerPorts(caller)
@@ -108,6 +114,21 @@ func (s *Supervisor) ClaimAddress(caller CallerRecord) {
 				a.gated.exited.set()
 			}
 		}
+	})
+}
+
+// claimDynamicPort forgets the callers of other services at the same host address and port, unless the plan declares
+// that port for them. A scheduler assigns such a port again only after its task has ended.
+func (s *Supervisor) claimDynamicPort(caller CallerRecord) {
+	if caller.Port == 0 {
+		return
+	}
+	s.updateCallers(func() {
+		s.matching.passed = slices.DeleteFunc(s.matching.passed, func(earlier CallerRecord) bool {
+			return earlier.Port == caller.Port && !strings.EqualFold(earlier.Service, caller.Service) &&
+				cmp.Or(earlier.Address, s.config.Address) == cmp.Or(caller.Address, s.config.Address) &&
+				!slices.Contains(s.listCallerPorts(CallerRecord{Service: earlier.Service}), earlier.Port)
+		})
 	})
 }
 

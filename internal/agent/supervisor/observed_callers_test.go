@@ -50,3 +50,28 @@ func TestCallersShareAddressOnlyWithDisjointPorts(t *testing.T) {
 		}
 	}
 }
+
+// P5
+func TestCallerIsForgottenIfAnotherServiceHasItsDynamicPort(t *testing.T) {
+	t.Parallel()
+	const declaredPort, dynamicPort = 5432, 25000
+	m := newTestMachine(t, newPodSpec(declaredPort))
+	m.reopen()
+	for _, test := range []struct {
+		earlierPort uint16
+		caller      CallerRecord
+		isKept      bool
+	}{
+		{dynamicPort, CallerRecord{Service: "web", ID: "web-0", Port: dynamicPort}, false},
+		{dynamicPort, CallerRecord{Service: "web", ID: "web-0", Port: dynamicPort + 1}, true},
+		{dynamicPort, CallerRecord{Service: "db", ID: "db-1", Port: dynamicPort}, true},
+		{declaredPort, CallerRecord{Service: "web", ID: "web-0", Port: declaredPort}, true},
+	} {
+		earlier := CallerRecord{Service: "db", ID: "db-0", Port: test.earlierPort}
+		m.NotePassedCaller(earlier)
+		m.ClaimAddress(test.caller)
+		if actual := m.hasPassedCaller(earlier); actual != test.isKept {
+			t.Errorf("after the call of %+v: %+v is kept: %t, expected %t", test.caller, earlier, actual, test.isKept)
+		}
+	}
+}

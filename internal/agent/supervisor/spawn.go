@@ -78,7 +78,7 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		}
 		isPermitted = false
 	}
-	if err == nil || isPermitted && hasExecuted(child.pid) {
+	if err == nil || isPermitted && hasChildExecuted(child.pid) {
 		return child, nil
 	}
 	child.sendSignal(unix.SIGKILL)
@@ -86,7 +86,7 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		exitContext, cancel := context.WithTimeout(context.Background(), permitDuration)
 		defer cancel()
 		waitForExits(exitContext, []*process{child})
-		if hasExecuted(child.pid) {
+		if hasChildExecuted(child.pid) {
 			return child, nil
 		}
 	}
@@ -100,6 +100,13 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 func hasExecuted(pid int) bool {
 	stat, err := readStat(pid)
 	return err == nil && stat.Flags&forkedFlag == 0
+}
+
+// hasChildExecuted is hasExecuted for a child that has not been reaped. With hidepid, a child vanishes
+// from /proc when it executes a set-user-ID or unreadable program.
+func hasChildExecuted(pid int) bool {
+	stat, err := readStat(pid)
+	return isGone(err) || isDenied(err) || err == nil && stat.Flags&forkedFlag == 0
 }
 
 // forkChild returns the child, and the socket on which it waits for its first permit.
@@ -161,7 +168,7 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isP
 			c.noteWait(pid)
 		}
 		switch {
-		case !isWaiting && err != nil && isPermitted && hasExecuted(pid):
+		case !isWaiting && err != nil && isPermitted && hasChildExecuted(pid):
 			return true, nil
 		case !isWaiting && err != nil && isPermitted: // the state holder has killed it
 			return true, errPermitExpired

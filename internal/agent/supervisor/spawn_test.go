@@ -1,0 +1,26 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"math"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// IN8: the wrapper repeats a launch that ends with errPermitExpired.
+func TestChildThatProcHidesHasExecuted(t *testing.T) {
+	t.Parallel()
+	const hiddenPID = math.MaxInt32 // /proc has no entry for it, as with hidepid=2
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	requireSuccess(t, err)
+	control, childEnd := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "child")
+	defer control.Close()
+	defer childEnd.Close()
+	requireSuccess(t, binary.Write(childEnd, binary.NativeEndian, childMessage{Stage: stagePermit}))
+	requireSuccess(t, unix.Shutdown(pair[1], unix.SHUT_WR))
+	if isPermitted, err := followChild(t.Context(), command{}, hiddenPID, control); !isPermitted || err != nil {
+		t.Fatalf("followChild returned %t, %v; expected true, nil", isPermitted, err)
+	}
+}
