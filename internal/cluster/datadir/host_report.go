@@ -54,7 +54,7 @@ func (d *Directory) checkStorage() error {
 		return fmt.Errorf("the next start would fail: %w", err)
 	}
 	if d.Config.Identity.Role == pki.RoleLedger {
-		for _, path := range []string{filepath.Join(d.Path, PlanFile), storage.GetStorePath(d.GetRaftDirectory())} {
+		for _, path := range []string{filepath.Join(d.Path, PlanFile), filepath.Join(d.Path, LaunchFile), storage.GetStorePath(d.GetRaftDirectory())} {
 			if _, err := os.Stat(path); err != nil {
 				return fmt.Errorf("the next start needs a missing file: %w", err)
 			}

@@ -26,7 +26,7 @@ func TestStorageProblemNamesItsCause(t *testing.T) {
 }
 
 func TestReportNamesADirectoryThatCannotStart(t *testing.T) {
-	for _, name := range []string{pki.KeyFile, RaftDirectory, PlanFile, storage.GetStorePath(RaftDirectory)} {
+	for _, name := range []string{pki.KeyFile, RaftDirectory, PlanFile, LaunchFile, storage.GetStorePath(RaftDirectory)} {
 		declared, _ := loadRegion(t)
 		directory, err := Open(createCluster(t).GetNodeDirectory(declared.Orchestrator.Nodes[0].Name))
 		requireNoError(t, err)
