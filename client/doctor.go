@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // HostReport is what a ledger node or an agent finds when it checks its own host.
@@ -59,9 +60,12 @@ func (o *Operator) CheckRegion(ctx context.Context, leader string) (list CheckLi
 	return list, fmt.Errorf("no ledger node is named %q", leader)
 }
 
+// nodeSurveyTimeout exceeds the 2 s after which a node reports that its disk hangs.
+const nodeSurveyTimeout = 4 * time.Second
+
 // SurveyNodes returns a report for each ledger node.
 func (o *Operator) SurveyNodes(ctx context.Context) []HostReport {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeSurveyTimeout)
 	defer cancel()
 	nodes := o.config.Load().Nodes
 	reports := make([]HostReport, len(nodes))

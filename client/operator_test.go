@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"testing"
+	"time"
 )
 
 func TestStatusReportsARequestLimitAndNoOutage(t *testing.T) {
@@ -23,5 +24,18 @@ func TestStatusReportsARequestLimitAndNoOutage(t *testing.T) {
 		if status, err := operator.GetStatus(t.Context()); !isOverLimit(err) {
 			t.Errorf("GetStatus() with a limit on the query %q = %+v, %v; expected status 429", limitedQuery, status, err)
 		}
+	}
+}
+
+func TestNodeSurveyOutlastsAStorageCheckThatHangs(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(2100 * time.Millisecond)
+		_ = json.NewEncoder(writer).Encode(HostReport{StorageProblem: "timeout"})
+	}))
+	defer server.Close()
+	operator := &Operator{http: server.Client()}
+	operator.config.Store(&Config{Nodes: []ConfigNode{{Name: "n1", Endpoint: netip.MustParseAddrPort(server.Listener.Addr().String())}}})
+	if report := operator.SurveyNodes(t.Context())[0]; report.StorageProblem == "" {
+		t.Errorf("report = %+v, expected a storage problem", report)
 	}
 }

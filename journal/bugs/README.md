@@ -51,6 +51,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A deleted workload hid that of the default namespace](connectors-81-deleted-workload.md)
 - [An approval applied the removal of a dependent](connectors-82-approval-of-dependent.md)
 - [lumen doctor passed without plan.bin or raft/store](reports-83-missing-plan-or-store.md)
+- [lumen doctor still passed while the disks of the ledger nodes hung](reports-09-survey-timeout.md)
 - [A shared port made an instance ready](earlier-1.6-shared-port.md)
 - [The memory for a flow mapping was underestimated](earlier-2.17-keys-without-values.md)
 - [An instance whose settings were lost was never probed](earlier-2.8-unprobed-instance.md)
