@@ -251,3 +251,18 @@ func TestRepeatedSyncUpdateHasNoEffect(t *testing.T) {
 		t.Fatalf("%d events and the hold %+v, expected 1 event and an approved hold", len(l.Events()), l.SyncRecord().Hold)
 	}
 }
+
+// CT5
+func TestPortChangeKeepsTheOrderOfAStop(t *testing.T) {
+	const services = "{name: db, machines: [m1]}, {name: api, machines: [m2], depends_on: [db], port: %d}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+fmt.Sprintf(services, 5000)+"]")
+	l.startInstance("db/0")
+	l.startInstance("api/0")
+	l.submitControl(ActionStop, "db")
+	l.expectStops("api/0")
+	l.changeServices(fmt.Sprintf(services, 5001), false, "")
+	l.applyBatch(Batch{})
+	if l.GetInstance(regiontest.FindInstance(l.plan, "db/0")).IsStopping() {
+		t.Fatal("db/0 is stopped while the former process of api/0 runs")
+	}
+}

@@ -86,11 +86,11 @@ func (s *State) recordOutage(lossIndex region.LedgerIndex, hasEarlierLosses bool
 	}
 }
 
-// repeatsColdStart reports whether most machines that the previous cold term start lost are still silent. Another election is then no new outage.
+// repeatsColdStart reports whether most machines that the previous cold term start lost are still silent. The next one must not hide that loss.
 func (s *State) repeatsColdStart() bool {
 	c := &s.chronology
-	return s.HasRules(Version3) && c.hasPendingOutage() && c.outageLossIndex == c.outage.Index &&
-		s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index == c.outage.Index }).isOutage()
+	return s.HasRules(Version3) && c.hasPendingOutage() && (c.outageLossIndex == c.outage.Index || !c.hasEarlierLosses) &&
+		s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index >= c.outageLossIndex }).isOutage()
 }
 
 func (s *State) detectRecovery() {

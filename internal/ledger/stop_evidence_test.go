@@ -55,3 +55,19 @@ func TestInstanceOnANewMachineIsNotHeld(t *testing.T) {
 	l.expectActivation(l.stageManifest(strings.NewReplacer("m2, m3]", "m2, m3, m6]", "services:", "  - {name: m6, address: 127.1.0.6, domain: site}\nservices:").Replace(lifetimeRegion)), "")
 	l.expectStopHolds("app/0 db/0 db/1 db/2")
 }
+
+func TestPowerCutAfterAPartialOutageEndsALoweredMinReady(t *testing.T) {
+	for _, electionCount := range []int{1, 2} {
+		l := newRunningLedger(t, lifetimeRegion)
+		l.beginColdTerm()
+		l.confirmMachine(0, l.index)
+		l.confirmMachine(1, l.index)
+		l.submitDatabaseControl(ActionSetMinReady, "db")
+		for range electionCount {
+			l.beginColdTerm()
+		}
+		if l.rebootMachines(0, 1, 2, 3, 4); l.GetMinReady(l.findDatabase()) != 3 {
+			t.Errorf("after %d elections min_ready = %d, expected the declared 3", electionCount, l.GetMinReady(l.findDatabase()))
+		}
+	}
+}

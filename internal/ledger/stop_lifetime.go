@@ -203,7 +203,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		index, machineIndex := region.LedgerIndex(0), carried.machines[next.Instances[id].Machine].stopIndex
 		switch record := &carried.instances[id]; {
 		case isHeld(origin):
-			if former := &carried.instances[origin]; !former.Phase.IsOpen() || former.IsStopping() { // or lumen start would leave a copy
+			if former := &carried.instances[origin]; !former.Phase.IsOpen() { // an open grant must still end, and before those of its dependencies
 				former.Hold &^= HoldGrants
 			}
 			record.Hold, index = record.Hold|HoldGrants, s.stopRecords.getIndex(origin)

@@ -54,11 +54,15 @@ func (s *State) hasConfirmedMachine() bool {
 func (s *State) applyTime(batch *Batch) {
 	c := &s.chronology
 	c.time = max(c.time, batch.Time)
-	if batch.TermStart == TermStartCold && !s.repeatsColdStart() {
+	switch {
+	case batch.TermStart != TermStartCold:
+	case !s.repeatsColdStart():
 		s.recordOutage(s.index, c.hasPendingOutage() && c.hasEarlierLosses)
 		if c.recovery.Index == 0 {
 			c.recovery = c.outage
 		}
+	case s.hasConfirmedMachine(): // the survivors of the previous outage may have lost power too
+		s.recordOutage(c.outageLossIndex, c.hasEarlierLosses)
 	}
 }
 

@@ -35,7 +35,7 @@ func (l *testLeader) changePlan(manifestBody string) {
 	}
 	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
 	l.applyBatch(ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
-	changes := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision}})
+	changes := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision, HoldsTakeovers: true}})
 	if changes.PlanRefusal != nil {
 		l.t.Fatal(changes.PlanRefusal)
 	}

@@ -13,9 +13,11 @@ type prospect uint8
 
 const (
 	startExpected prospect = iota
+	// startDeferred is a stop order for an instance that has not failed. Its run_watts stay reserved, and no surge.
+	startDeferred
 	// startUnlikely is a crash loop whose backoff has reached maxBackoff.
 	startUnlikely
-	// startImpossible needs an operator or a reboot: max_attempts are used, a hold bars it, or its group exceeds a start limit.
+	// startImpossible needs an operator or a reboot: max_attempts are used, it is held after downtime, it was stopped while failing, or its group exceeds a start limit.
 	startImpossible
 	prospectCount
 )
@@ -27,8 +29,13 @@ func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
 		return startExpected
 	case !state.ReadySet().IsConfirmed(state.Plan().Instances[id].Machine): // a reboot may reset its record
 		return startExpected
-	case record.IsExhausted(state.Plan().GetService(id).MaxAttempts) || record.Phase == region.PhaseIdle && record.HasGrantHold():
+	case record.IsExhausted(state.Plan().GetService(id).MaxAttempts) || record.Phase == region.PhaseIdle && record.IsHeldAfterDowntime():
 		return startImpossible
+	case record.Phase == region.PhaseIdle && record.IsHeld():
+		if record.Failures > 0 {
+			return startImpossible
+		}
+		return startDeferred
 	case hasMaxBackoff(record):
 		return startUnlikely
 	default:

@@ -17,7 +17,7 @@ func (l *testLeader) controlService(action ledger.Action, name string) {
 }
 
 // batch fits only ahead of auth.
-func TestStoppedInstanceKeepsNoReservationUntilItIsStarted(t *testing.T) {
+func TestStoppedInstanceKeepsNoSurgeUntilItIsStarted(t *testing.T) {
 	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
   - {name: batch, start_watts: 90, run_watts: 5, machines: [m1]}
   - {name: auth, start_watts: 30, run_watts: 20, machines: [m2]}`)
@@ -114,4 +114,37 @@ func TestObstructingStartIsNotPreemptedInAPause(t *testing.T) {
 	if !l.state.GetInstance(api).IsPreempting() {
 		t.Error("api/0 is not preempted after the pause")
 	}
+}
+
+// CT4
+func TestStoppedInstanceKeepsItsRunWatts(t *testing.T) {
+	for _, priority := range []string{"0", "4"} {
+		l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+  - {name: db, priority: 0, start_watts: 60, run_watts: 60, machines: [m1]}
+  - {name: extra, priority: `+priority+`, start_watts: 61, run_watts: 61, machines: [m2]}`)
+		l.expectStarting(startCounts{"db": 1})
+		l.reportStarts("db", region.PhaseRunning)
+		l.controlService(ledger.ActionStop, "db")
+		l.reportInstance(regiontest.FindInstance(l.plan, "db/0"), region.PhaseExited)
+		for range 3 {
+			l.expectStarting(startCounts{})
+		}
+		l.controlService(ledger.ActionStart, "db")
+		l.expectStarting(startCounts{"db": 1})
+	}
+}
+
+func TestWaitForAPredecessorKeepsTheReservation(t *testing.T) {
+	formatRegion := func(port, addedService string) string {
+		return strings.Replace(fiveMachines, "1000", "100", 1) + `services:
+  - {name: db, priority: 0, start_watts: 90, run_watts: 10, machines: [m1], port: ` + port + "}\n" + addedService
+	}
+	l := newTestLeader(t, PolicyDefault, formatRegion("5000", ""))
+	l.expectStarting(startCounts{"db": 1})
+	l.reportStarts("db", region.PhaseRunning)
+	l.changePlan(formatRegion("5001", "  - {name: batch, priority: 4, start_watts: 20, run_watts: 20, machines: [m2]}"))
+	if !l.state.GetInstance(regiontest.FindInstance(l.plan, "db/0")).AwaitsPredecessor() {
+		t.Fatal("db/0 does not wait for its predecessor")
+	}
+	l.expectStarting(startCounts{})
 }

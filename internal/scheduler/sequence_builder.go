@@ -274,7 +274,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 		count.total++
 		if isRunning {
 			count.running++
-		} else if withGroup || count.concurrent == 0 {
+		} else if !b.isDeferred(id) && (withGroup || count.concurrent == 0) {
 			count.concurrent++
 		}
 		return count
@@ -296,6 +296,10 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	return true
 }
 
+func (b *sequenceBuilder) isDeferred(id region.InstanceID) bool {
+	return b.outlook.getProspect(id) == startDeferred
+}
+
 // computeNeededRoom returns what a tight domain must have left after the steady draw of a selection.
 func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *plan.Service, count selectionCount) region.Milliwatts {
 	surge, late := count.concurrent*getSurgeWatts(service), &b.domains[domain].late
@@ -307,6 +311,10 @@ func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *pla
 
 func (b *sequenceBuilder) appendSelection(next step) {
 	service := &b.plan.Services[next.service]
+	surge := getSurgeWatts(service)
+	if !slices.ContainsFunc(b.selected, func(id region.InstanceID) bool { return !b.isDeferred(id) }) {
+		surge = 0
+	}
 	for _, domainID := range b.touchedDomains {
 		domain, count := b.domains[domainID], b.counts[domainID]
 		if domain == nil {
@@ -315,9 +323,9 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		added := unit{
 			rank:             b.rankCount,
 			steady:           service.GetSteadyWatts(),
-			surge:            getSurgeWatts(service) * max(1, count.concurrent),
-			memberSurge:      getSurgeWatts(service),
-			restartSurge:     getSurgeWatts(service) * min(count.total, region.Milliwatts(service.GetGroupSize())),
+			surge:            surge * max(1, count.concurrent),
+			memberSurge:      surge,
+			restartSurge:     surge * min(count.total, region.Milliwatts(service.GetGroupSize())),
 			addedCount:       int32(count.getAddedCount()),
 			pendingCount:     int32(count.total),
 			unfinishedCount:  int32(count.total),

@@ -198,3 +198,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A false fence and an empty trace passed](reports-false-all-clear.md)
 - [Wrong error statuses, readable Raft files, and leaked sockets](clients-10-statuses-modes-sockets.md)
 - [lumen doctor reported a missing gate right after a handover](doctor-gate-reported-late.md)
+- [A new placement lost its reservation while its predecessor exited](scheduler-80-predecessor-wait.md)
+- [A stop gave an instance's run_watts away](scheduler-81-stop-releases-run-watts.md)
+- [A port change during a stop signalled the dependency early](plans-80-port-change-breaks-stop-order.md)
+- [A power cut after a partial outage kept a lowered min_ready](ledger-80-second-cut-hidden.md)

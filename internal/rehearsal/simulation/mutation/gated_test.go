@@ -53,8 +53,8 @@ var gatedMutations = []mutation{
 	},
 	{
 		secondGuard, "added_needs_caller", "ledger/callers.go",
-		"s.plan.Instances[original].Service) > 0 &&",
-		"s.plan.Instances[original].Service) >= 0 &&",
+		"Service) > 0 && s.CountSurplusCallersAtPort(machine, original) > 0 &&",
+		"Service) >= 0 &&",
 		"ledger.TestOnlyACallerOfAReplaceableServiceAddsAnInstance",
 	},
 	{
