@@ -27,6 +27,10 @@ func newLeaderWithReplacement(t *testing.T) *testLeader {
 }
 
 func (l *testLeader) changePlan(manifestBody string) {
+	l.activatePlan(manifestBody, ledger.PlanActivation{})
+}
+
+func (l *testLeader) activatePlan(manifestBody string, activation ledger.PlanActivation) {
 	successor := plan.NewSuccessor(l.plan, 1)
 	successor.Declare(regiontest.CompilePlan(l.t, manifestBody), true)
 	next, err := successor.Build()
@@ -35,7 +39,8 @@ func (l *testLeader) changePlan(manifestBody string) {
 	}
 	bundle := plan.Bundle{Revision: next.Revision, Plan: next.Encode()}.Encode()
 	l.applyBatch(ledger.Batch{PlanChunk: &ledger.PlanChunk{Revision: next.Revision, Size: len(bundle), Data: bundle}})
-	changes := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &ledger.PlanActivation{Revision: next.Revision, HoldsTakeovers: true}})
+	activation.Revision = next.Revision
+	changes := l.state.Apply(l.state.Index()+1, 1, &ledger.Batch{PlanActivation: &activation})
 	if changes.PlanRefusal != nil {
 		l.t.Fatal(changes.PlanRefusal)
 	}

@@ -142,7 +142,8 @@ func TestWaitForAPredecessorKeepsTheReservation(t *testing.T) {
 	l := newTestLeader(t, PolicyDefault, formatRegion("5000", ""))
 	l.expectStarting(startCounts{"db": 1})
 	l.reportStarts("db", region.PhaseRunning)
-	l.changePlan(formatRegion("5001", "  - {name: batch, priority: 4, start_watts: 20, run_watts: 20, machines: [m2]}"))
+	l.activatePlan(formatRegion("5001", "  - {name: batch, priority: 4, start_watts: 20, run_watts: 20, machines: [m2]}"),
+		ledger.PlanActivation{HoldsTakeovers: true, StopsRemoved: true})
 	if !l.state.GetInstance(regiontest.FindInstance(l.plan, "db/0")).AwaitsPredecessor() {
 		t.Fatal("db/0 does not wait for its predecessor")
 	}

@@ -202,3 +202,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A stop gave an instance's run_watts away](scheduler-81-stop-releases-run-watts.md)
 - [A port change during a stop signalled the dependency early](plans-80-port-change-breaks-stop-order.md)
 - [A power cut after a partial outage kept a lowered min_ready](ledger-80-second-cut-hidden.md)
+- [A killed lumen wait let the unit's own ExecStartPre= run](gated-83-ended-wait.md)

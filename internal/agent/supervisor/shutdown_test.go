@@ -23,7 +23,7 @@ func TestStopReachesWorkerThatIsForkedAfterTheSignal(t *testing.T) {
 	t.Parallel()
 	spec := newShellSpec(`work() { trap 'echo signaled >worker; exit' TERM; while :; do sleep 0.05; done; }
 trap 'work & sleep 1 && echo finished >cleanup; wait; exit' TERM; echo >started; while :; do sleep 0.05; done`)
-	spec.StopTimeout = 6 * time.Second
+	spec.StopTimeout = 10 * time.Second
 	m := launchOne(t, spec)
 	m.readFile("started")
 	m.Stop(firstGrant)

@@ -60,6 +60,7 @@ func TestRecoveredLedgerClaimsOnlyRebootedMachinesAtTheGate(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("member list"), "worst case") })
 	const unsupervised = "no instance on a machine that Lumen supervises"
 	r.expectSuccess("retry m1 --dry-run", unsupervised)
+	r.expectSuccess("stop m1 --dry-run", "holds 3 instances") // it may be booting, so a stop must hold what Lumen would start there
 	r.startDaemon("./cluster/machines/m1", "gate")
 	testsupport.WaitUntil(t, testTimeout, func() bool { return !strings.Contains(r.expectSuccess("retry m1 --dry-run"), unsupervised) })
 }

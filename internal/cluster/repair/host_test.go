@@ -55,7 +55,6 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 		testsupport.WaitUntil(t, testTimeout, func() bool { return r.lookUpApp(1).ReadyCount == count })
 	}
 	waitUntilUsed := func(address string) {
-		waitUntilListed(3)
 		r.expectSuccess("retry churn --reason test") // ends its backoff
 		testsupport.WaitUntil(t, testTimeout, func() bool { return r.readFile("churn.address-m3") == address+"\n" })
 	}
@@ -65,6 +64,11 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 	r.waitUntilLogged("this host lacks the machine's address", 1)
 	changeInterface(t, "address add 192.0.2.3/32 dev lo")
 	waitUntilUsed("192.0.2.3")
+	if count := r.lookUpApp(1).ReadyCount; count != 2 {
+		t.Fatalf("%d instances of app are listed, expected 2, because app/2 was launched with the former address", count)
+	}
+	r.expectSuccess("retry m3 --force --reason test")
+	waitUntilListed(3)
 
 	changeInterface(t, "address del 192.0.2.3/32 dev lo")
 	waitUntilListed(2)
@@ -74,6 +78,7 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 	r.waitUntilLogged("this host lacks the machine's address", 3)
 	waitUntilListed(2)
 	applyAddress("192.0.2.4")
+	waitUntilListed(3)
 	waitUntilUsed("192.0.2.4")
 }
 

@@ -217,6 +217,14 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 	searchLiveness(t, checkLivenessWithDeadMachine, *firstRegion, *regionCount/3)
 }
 
+func TestRegionsOfFormerStalls(t *testing.T) {
+	for _, seed := range []uint64{3164, 2_047_286, 2_098_697} {
+		if result := checkLiveness(seed); result.failure != "" {
+			t.Errorf("region %d: %s", seed, result.failure)
+		}
+	}
+}
+
 func searchLiveness(t *testing.T, checkRegion func(seed uint64) livenessResult, first, count uint64) {
 	testsupport.SkipIfShort(t)
 	t.Parallel()

@@ -104,6 +104,13 @@ func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
 	checkSeedCount(t, FirstPowerEvidenceSeed+365, 1)
 }
 
+// These once stalled: a replacement that cannot fit, a rejected grant of a replacement, and a broken service's reservation.
+func TestSeedsOfFormerStalls(t *testing.T) {
+	for _, seed := range []uint64{FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587} {
+		checkSeedCount(t, seed, 1)
+	}
+}
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
