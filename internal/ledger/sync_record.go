@@ -47,7 +47,8 @@ type RemovalHold struct {
 	Summary     string
 	Size        plan.Size // of the plan after the change, when it got this ID
 	IsApproved  bool
-	// Scope is sorted, and has 2×ID for each service and 2×ID+1 for each machine that the change reduced then. It is empty before Version3.
+	// Scope is sorted, and has 2×ID for each service and 2×ID+1 for each machine that the change reduced then.
+	// Bit 31 marks the loss of a service's edges. It is empty before Version3.
 	Scope []uint32
 }
 
