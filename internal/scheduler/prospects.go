@@ -6,6 +6,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // prospect says whether an instance is expected to start. Capacity is kept only for one that is. A greater value is worse.
@@ -15,7 +16,7 @@ const (
 	startExpected prospect = iota
 	// startDeferred is a stop order for an instance that has not failed. Its run_watts stay reserved, and no surge.
 	startDeferred
-	// startUnlikely is a crash loop whose backoff has reached maxBackoff.
+	// startUnlikely is a crash loop for which isCrashLoopYielding holds.
 	startUnlikely
 	// startImpossible needs an operator or a reboot: max_attempts are used, it is held after downtime, it was stopped while failing, or its group exceeds a start limit.
 	startImpossible
@@ -36,15 +37,25 @@ func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
 			return startImpossible
 		}
 		return startDeferred
-	case hasMaxBackoff(record):
+	case isCrashLoopYielding(state, state.Plan().GetService(id), record):
 		return startUnlikely
 	default:
 		return startExpected
 	}
 }
 
-func hasMaxBackoff(record ledger.Instance) bool {
-	return record.Failures > 0 && computeBackoff(record.Failures) == maxBackoff
+// isCrashLoopYielding holds from maxBackoff on while a higher priority is unserved. Otherwise the fault gets replace_after
+// to pass, like a machine that has not booted, because a start that has yielded may never fit again.
+func isCrashLoopYielding(state *ledger.State, service *plan.Service, record ledger.Instance) bool {
+	hasMaxBackoff := func(failureCount int) bool {
+		return failureCount > 0 && computeBackoff(uint16(failureCount)) == maxBackoff
+	}
+	compiled := state.Plan()
+	isUnservedAbove := func(id region.ServiceID) bool {
+		return compiled.Services[id].EffectivePriority < service.EffectivePriority && !state.ReadySet().IsServiceReady(id)
+	}
+	return hasMaxBackoff(int(record.Failures)-int(compiled.ReplaceAfter/maxBackoff)) ||
+		hasMaxBackoff(int(record.Failures)) && slices.ContainsFunc(compiled.Order, isUnservedAbove)
 }
 
 // prospects passes the prospect of each instance on to its hard dependents. It is valid until the state changes.
@@ -120,7 +131,7 @@ func (p *prospects) judgeService(id region.ServiceID) prospect {
 		for _, replacement := range p.state.ListServiceReplacements(id) {
 			switch record := p.state.GetInstance(replacement); {
 			case record.IsExhausted(service.MaxAttempts) || record.IsHeld():
-			case hasMaxBackoff(record):
+			case isCrashLoopYielding(p.state, service, record):
 				counts[startUnlikely]++
 			case record.Phase == region.PhaseIdle:
 				counts[getCached(p.gates, id, p.judgeGate)]++

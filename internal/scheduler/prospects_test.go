@@ -149,3 +149,16 @@ func TestWaitForAPredecessorKeepsTheReservation(t *testing.T) {
 	}
 	l.expectStarting(startCounts{})
 }
+
+// db fits only ahead of cache.
+func TestCrashLoopYieldsToItsPriorityOnlyAfterReplaceAfter(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+  - {name: db, start_watts: 90, run_watts: 10, machines: [m1]}
+  - {name: cache, start_watts: 20, run_watts: 20, machines: [m2]}`)
+	for range 7 + l.plan.ReplaceAfter/maxBackoff {
+		l.advanceTime(maxBackoff)
+		l.expectStarting(startCounts{"db": 1})
+		l.reportStarts("db", region.PhaseExited)
+	}
+	l.expectStarting(startCounts{"cache": 1})
+}
