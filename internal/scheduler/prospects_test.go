@@ -162,3 +162,12 @@ func TestCrashLoopYieldsToItsPriorityOnlyAfterReplaceAfter(t *testing.T) {
 	}
 	l.expectStarting(startCounts{"cache": 1})
 }
+
+func TestStoppedInstanceThatCannotFitKeepsNoRunWatts(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+  - {name: base, priority: 0, start_watts: 20, run_watts: 20, machines: [m3]}
+  - {name: big, priority: 0, start_watts: 90, run_watts: 60, depends_on: [base], machines: [m1]}
+  - {name: batch, priority: 4, start_watts: 60, run_watts: 60, machines: [m2]}`)
+	l.controlService(ledger.ActionStop, "big")
+	l.expectStarting(startCounts{"base": 1, "batch": 1})
+}

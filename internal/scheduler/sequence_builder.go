@@ -274,7 +274,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 		count.total++
 		if isRunning {
 			count.running++
-		} else if !b.isDeferred(id) && (withGroup || count.concurrent == 0) {
+		} else if withGroup || count.concurrent == 0 {
 			count.concurrent++
 		}
 		return count
@@ -296,10 +296,6 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	return true
 }
 
-func (b *sequenceBuilder) isDeferred(id region.InstanceID) bool {
-	return b.outlook.getProspect(id) == startDeferred
-}
-
 // computeNeededRoom returns what a tight domain must have left after the steady draw of a selection.
 func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *plan.Service, count selectionCount) region.Milliwatts {
 	surge, late := count.concurrent*getSurgeWatts(service), &b.domains[domain].late
@@ -312,7 +308,7 @@ func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *pla
 func (b *sequenceBuilder) appendSelection(next step) {
 	service := &b.plan.Services[next.service]
 	surge := getSurgeWatts(service)
-	if !slices.ContainsFunc(b.selected, func(id region.InstanceID) bool { return !b.isDeferred(id) }) {
+	if !slices.ContainsFunc(b.selected, func(id region.InstanceID) bool { return b.outlook.getProspect(id) != startDeferred }) {
 		surge = 0
 	}
 	for _, domainID := range b.touchedDomains {

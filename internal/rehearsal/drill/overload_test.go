@@ -33,6 +33,7 @@ func TestLeaderKillUnderLoadLeavesAgentsOnRelays(t *testing.T) {
 	}
 	config := drilltest.LoadConfig(t, map[string]string{"region.yaml": drilltest.FormatRegion(3, machineCount, 1000, services)})
 	config.Services, config.AgentsPerProcess, config.EmptyLedger = child.InlineServices, machineCount/3, true
+	config.HeldServices = []region.ServiceID{layerCount - 3} // on a slow host, the kill would otherwise follow the last grant
 	cluster := drilltest.Start(t, config)
 	cluster.WaitUntil(func() bool { return cluster.GetProgress().InstancesReady > machineCount })
 	leader, _ := cluster.WaitForLeader()
@@ -42,6 +43,7 @@ func TestLeaderKillUnderLoadLeavesAgentsOnRelays(t *testing.T) {
 		return len(before.toBestRelay) == machineCount
 	})
 	cluster.BeginNodeFault(scenario.KillLeader, leader)
+	cluster.ReleaseStarts()
 	for _, machine := range machines {
 		if _, statusCode := cluster.LookUpService(machine, "s0", 30*time.Second); statusCode != http.StatusOK {
 			t.Errorf("a lookup on %s during the failover has status %d, expected 200", machine, statusCode)
