@@ -205,3 +205,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A killed lumen wait let the unit's own ExecStartPre= run](gated-83-ended-wait.md)
 - [A fault of one minute left a service without power permanently](scheduler-82-passing-crash-loop.md)
 - [Stopping a service that could not start took power from a healthy one](scheduler-85-stop-of-left-out-service.md)
+- [One process without a port counted as two ready instances](gated-87-exec-probe-counts-twice.md)

@@ -127,7 +127,7 @@ func TestSlowExecEndsWhileTheAgentIsPaused(t *testing.T) {
 				return false
 			}
 			marked, _ := scanMarkers()
-			for start := time.Now(); slices.ContainsFunc(marked[m.buildMarker(firstGrant)], isBeforeExec); time.Sleep(10 * time.Millisecond) {
+			for start := time.Now(); slices.ContainsFunc(marked[m.buildMarker(firstGrant)], mayBeInExec); time.Sleep(10 * time.Millisecond) {
 				if time.Since(start) > 10*time.Second {
 					t.Error("the execve is still in progress 10 s after its last check")
 					break
@@ -139,6 +139,14 @@ func TestSlowExecEndsWhileTheAgentIsPaused(t *testing.T) {
 		m.Launch(firstGrant)
 		m.expectPhases(region.PhaseReturned)
 	})
+}
+
+// mayBeInExec excludes the wrapper's next child, which a late scan finds waiting for its first permit.
+func mayBeInExec(pid int) bool {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)) // without it, every fork counts
+	var number int
+	_, err := fmt.Sscan(string(content), &number)
+	return isBeforeExec(pid) && (err != nil || number == unix.SYS_EXECVE)
 }
 
 func isBeforeExec(pid int) bool {

@@ -197,8 +197,9 @@ func (s *Supervisor) findShadowedRows() map[region.InstanceID]bool {
 			}
 			target := probeTarget{strings.ToLower(spec.ServiceName), spec.Port}
 			isShadowed[row.Instance] = !hasProcess && isTaken[target]
-			// Declared instances without a port share no endpoint, and each exec probe gets its own LUMEN_INDEX.
-			if spec.Port != 0 || spec.Probe.Kind != manifest.ProbeExec || row.Instance.IsReplacement() {
+			// Declared instances without a port share no endpoint, and an exec probe can tell them apart by LUMEN_INDEX.
+			usesIndex := spec.Probe.Kind == manifest.ProbeExec && strings.Contains(strings.Join(spec.Probe.Command, " "), "LUMEN_INDEX")
+			if spec.Port != 0 || !usesIndex || row.Instance.IsReplacement() {
 				isTaken[target] = true
 			}
 		}

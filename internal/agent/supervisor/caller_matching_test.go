@@ -148,10 +148,24 @@ func TestCallerThatLostItsInstanceWhileItFailedExpires(t *testing.T) {
 }
 
 // HA1
+func TestExecProbeWithoutTheIndexCountsOneProcessOnce(t *testing.T) {
+	t.Parallel()
+	spec := newPodSpec(0)
+	spec.Probe.Kind, spec.Probe.Command = manifest.ProbeExec, []string{"test", "-e", "healthy"}
+	m := newTestMachine(t, spec, spec)
+	m.reopen()
+	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseRunning), buildRow(1, region.PhaseIdle)})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.matching.isShadowed[1] {
+		t.Error("instance 1 is probed, although the process of instance 0 would answer")
+	}
+}
+
 func TestExecProbeWithoutAPortIsShadowedOnlyByAnAddedInstance(t *testing.T) {
 	t.Parallel()
 	spec, added := newPodSpec(0), region.NewReplacementID(1, 1)
-	spec.Probe.Kind = manifest.ProbeExec
+	spec.Probe.Kind, spec.Probe.Command = manifest.ProbeExec, []string{"test", "-e", "healthy-${LUMEN_INDEX}"}
 	m := newTestMachine(t, spec, spec)
 	m.settings.Specs[added] = spec
 	m.reopen()
