@@ -22,6 +22,16 @@ func TestLivenessWithAFaultInAnotherDomain(t *testing.T) {
 	searchLiveness(t, checkLivenessWithFaultElsewhere, *firstRegion, *regionCount/10)
 }
 
+// This is expected to fail, as the README's known issues say.
+func TestKnownStallWithAFaultInAnotherDomain(t *testing.T) {
+	const seed = 3286
+	result := checkLivenessWithFaultElsewhere(seed)
+	if result.failure == "" {
+		t.Fatalf("region %d recovers; make this a regression test, and remove the known issue", seed)
+	}
+	t.Skip("known stall: ", result.failure)
+}
+
 // checkExpected requires the instances of the services for which isExpected holds. The budgets admit an order of all of them.
 func (g regionGenerator) checkExpected(seed uint64, played *scenario.Scenario, isExpected func(region.ServiceID) bool) livenessResult {
 	slices.SortStableFunc(played.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
