@@ -146,7 +146,8 @@ func TestA6SlowExecDelaysOnlyItsLaunch(t *testing.T) {
 	agent := cluster.GetAgentPID(cluster.FindMachine("m1"))
 	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(agent),
 		"-e", "trace=execve", "-e", fmt.Sprint("inject=execve:delay_enter=", execDelay.Microseconds()))
-	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// Each system call of the agent waits for strace. In the session of go test, that would share its CPU time with all other tests.
+	tracer.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	requireNoError(t, tracer.Start())
 	t.Cleanup(func() { _ = tracer.Wait() })
 	cluster.WaitUntil(func() bool { return !strings.Contains(readText("/proc", fmt.Sprint(agent), "status"), "TracerPid:\t0") })
