@@ -39,6 +39,15 @@ func SkipIfShort(t testing.TB) {
 	}
 }
 
+// ExpectKnownIssue marks a test as expected to fail: it skips while an issue of the README shows, and fails once that is gone.
+func ExpectKnownIssue(t testing.TB, isPresent bool, symptom string) {
+	t.Helper()
+	if !isPresent {
+		t.Fatalf("no longer true: %s; make this a regression test, and remove the known issue", symptom)
+	}
+	t.Skip("known issue: ", symptom)
+}
+
 // LoopbackBlock is a block 127.X.Y.0/24, in which a test may bind fixed ports.
 type LoopbackBlock struct{ x, y byte }
 
