@@ -266,3 +266,19 @@ func TestPortChangeKeepsTheOrderOfAStop(t *testing.T) {
 		t.Fatal("db/0 is stopped while the former process of api/0 runs")
 	}
 }
+
+func TestOrderOfAFormerPortEndsWithItsGrant(t *testing.T) {
+	const database, services = "{name: db, machines: [m1]}", "%s, {name: api, machines: [m2], port: %d}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+fmt.Sprintf(services, database, 5000)+"]")
+	l.startInstance("api/0")
+	l.submitControl(ActionStop, "api")
+	exit := l.buildReport("api/0", region.PhaseExited)
+	l.changeServices(fmt.Sprintf(services, database, 5001), true, "")
+	l.expectStopHolds("api/0")
+	l.applyBatch(Batch{Reports: []Report{exit}})
+	l.expectStopHolds("api/0")
+	l.submitControl(ActionStart, "api/0")
+	l.changeServices(database, true, "")
+	l.changeServices(fmt.Sprintf(services, database, 5000), true, "")
+	l.expectStopHolds("")
+}

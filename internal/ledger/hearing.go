@@ -43,6 +43,9 @@ func (s *State) applyConfirmations(confirmations []Confirmation) {
 	if len(heard) > 0 {
 		s.addHeardReady(heard)
 	}
+	if len(confirmations) > 0 {
+		s.restoreFormerOutage()
+	}
 }
 
 // addHeardReady counts the ready records of machines that were unheard. A failover's grants wait for this

@@ -83,7 +83,27 @@ func (s *State) recordOutage(lossIndex region.LedgerIndex, hasEarlierLosses bool
 	c.outage = Moment{s.index, c.time}
 	if s.HasRules(Version3) {
 		c.outageLossIndex, c.hasEarlierLosses, s.recentWaivers = lossIndex, hasEarlierLosses, nil
+		c.formerOutage, s.formerWaivers = Moment{}, nil
 	}
+}
+
+// supersedeOutage moves the pending outage to this cold term start, and keeps its losses.
+func (s *State) supersedeOutage() {
+	c := &s.chronology
+	c.formerOutage, c.outage = c.outage, Moment{s.index, c.time}
+	s.formerWaivers, s.recentWaivers = s.recentWaivers, nil
+}
+
+// restoreFormerOutage follows confirmations. It undoes supersedeOutage if that was only a restart of the ledger nodes.
+func (s *State) restoreFormerOutage() {
+	c := &s.chronology
+	if c.formerOutage.Index <= c.recovery.Index ||
+		s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index > c.formerOutage.Index }).isOutage() {
+		return
+	}
+	c.outage, c.formerOutage = c.formerOutage, Moment{}
+	s.addRecentWaivers(s.formerWaivers)
+	s.formerWaivers = nil
 }
 
 // repeatsColdStart reports whether most machines that the previous cold term start lost are still silent. The next one must not hide that loss.

@@ -17,7 +17,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 			"carried":                            "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests",
 			"replaced by a pause":                "stopRecords",
 			"may be outdated and permits starts": "waivers waivedMachines lowered",
-			"belongs to the new epoch":           "index term termIndex generation version recentWaivers",
+			"belongs to the new epoch":           "index term termIndex generation version recentWaivers formerWaivers",
 			"ends with standby":                  "isStandby downtime automaticHandoverIndex",
 			"reported after the registration":    "unplannedCallers",
 		},

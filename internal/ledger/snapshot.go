@@ -65,6 +65,7 @@ func (s *Snapshot) Encode() []byte {
 		Sync:                encodeSyncRecord(s.sync),
 		Stops:               s.stopRecords.encode(),
 		RecentWaivers:       column.Convert[uint64](s.recentWaivers),
+		FormerWaivers:       column.Convert[uint64](s.formerWaivers),
 		ArchivedRequests:    encodeArchivedRequests(s.archivedRequests),
 
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
@@ -145,6 +146,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		unplannedCallers:       unplannedCallers,
 		stopRecords:            decodeStopRecords(message.Stops),
 		recentWaivers:          slices.Sorted(slices.Values(column.Convert[edgeKey](message.RecentWaivers))),
+		formerWaivers:          slices.Sorted(slices.Values(column.Convert[edgeKey](message.FormerWaivers))),
 		archivedRequests:       archivedRequests,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,

@@ -73,6 +73,7 @@ type records struct {
 
 	stopRecords      stopRecords
 	recentWaivers    []edgeKey // sorted: what operators have waived since the latest outage; never modified, so copies may share it
+	formerWaivers    []edgeKey // the recentWaivers of chronology.formerOutage
 	waivedMachines   waivedMachines
 	archivedRequests []archivedRequest // only ever appended to, so copies may share it
 	hasHandedOver    bool              // so the region has a normal scheduler; false before Version3
@@ -221,6 +222,9 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 
 	if placement := s.plan.Instances[id]; placement.IsRemoved { // it may have released a port, a start limit or power
 		s.changes.Grantable = append(s.changes.Grantable, placement.Machine)
+		if !updated.Phase.IsOpen() && s.stopRecords.getIndex(id) == transferredOrder {
+			s.releaseInstance(id)
+		}
 		return
 	}
 	s.changes.Instances = append(s.changes.Instances, id)

@@ -71,3 +71,27 @@ func TestPowerCutAfterAPartialOutageEndsALoweredMinReady(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfTheLedgerAfterAPartialOutageEndsNoControl(t *testing.T) {
+	for _, restartCount := range []int{1, 2} {
+		l := newRunningLedger(t, lifetimeRegion)
+		restartLedger := func() {
+			l.beginColdTerm()
+			l.restart(l.plan)
+			l.confirmMachine(0, l.index)
+			l.confirmMachine(1, l.index)
+		}
+		restartLedger()
+		outageIndex := l.termIndex
+		l.submitDatabaseControl(ActionWaive, "app")
+		l.submitDatabaseControl(ActionSetMinReady, "db")
+		for range restartCount {
+			restartLedger()
+		}
+		l.rebootMachines(4)
+		if minReady := l.GetMinReady(l.findDatabase()); minReady != 1 || len(l.recentWaivers) != 1 || l.RecoveryStart().Index != outageIndex {
+			t.Errorf("after %d restarts min_ready = %d, waivers = %v and the recovery begins at %d; expected 1, one waiver and %d",
+				restartCount, minReady, l.recentWaivers, l.RecoveryStart().Index, outageIndex)
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 // stopRecords dates the stop orders. An order ends on a machine once there is evidence that the machine has lost power after it.
 type stopRecords struct {
-	// instanceIndexes has, by instance, the entry that set HoldGrants, or revocableExpiry. A missing row is 0.
+	// instanceIndexes has, by instance, the entry that set HoldGrants, revocableExpiry or transferredOrder. A missing row is 0.
 	instanceIndexes []region.LedgerIndex
 	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
 	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
@@ -23,6 +23,9 @@ type stopRecords struct {
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
 const revocableExpiry region.LedgerIndex = math.MaxUint64
+
+// transferredOrder marks a removed row whose order has passed to another. Its HoldGrants ends with its open grant.
+const transferredOrder = revocableExpiry - 1
 
 func (r *stopRecords) getIndex(id region.InstanceID) region.LedgerIndex {
 	if int(id) >= len(r.instanceIndexes) {
@@ -189,7 +192,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		carried.instances[relocation.Origin].Hold &^= HoldGrants
 	}
 	isHeld := func(id region.InstanceID) bool {
-		return int(id) < len(s.instances) && !hasNoOrder[id] && s.instances[id].IsHeld()
+		return int(id) < len(s.instances) && !hasNoOrder[id] && s.instances[id].IsHeld() && s.stopRecords.getIndex(id) != transferredOrder
 	}
 	origins := pairContinuedInstances(s.plan, next)
 	for _, id := range plan.ListAddedInstances(s.plan, next) {
@@ -203,7 +206,9 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		index, machineIndex := region.LedgerIndex(0), carried.machines[next.Instances[id].Machine].stopIndex
 		switch record := &carried.instances[id]; {
 		case isHeld(origin):
-			if former := &carried.instances[origin]; !former.Phase.IsOpen() { // an open grant must still end, and before those of its dependencies
+			if former := &carried.instances[origin]; former.Phase.IsOpen() { // it must still end, and before the grants of its dependencies
+				carried.setStopIndex(origin, transferredOrder)
+			} else {
 				former.Hold &^= HoldGrants
 			}
 			record.Hold, index = record.Hold|HoldGrants, s.stopRecords.getIndex(origin)

@@ -19,6 +19,8 @@ type chronology struct {
 	time     time.Duration
 	outage   Moment // the latest
 	recovery Moment
+	// formerOutage is the one that outage has superseded, until the machines that survived it prove to have survived outage too.
+	formerOutage Moment
 	// outageLossIndex is the first entry that lost a machine in outage.
 	outageLossIndex region.LedgerIndex
 	// hasEarlierLosses means that, if no machine survives outage, it includes those that were silent before outageLossIndex.
@@ -62,7 +64,7 @@ func (s *State) applyTime(batch *Batch) {
 			c.recovery = c.outage
 		}
 	case s.hasConfirmedMachine(): // the survivors of the previous outage may have lost power too
-		s.recordOutage(c.outageLossIndex, c.hasEarlierLosses)
+		s.supersedeOutage()
 	}
 }
 
@@ -88,6 +90,7 @@ func (c *chronology) encode() *lumenpb.LedgerChronology {
 		OutageIndex: uint64(c.outage.Index), OutageTime: int64(c.outage.Time),
 		RecoveryIndex: uint64(c.recovery.Index), RecoveryTime: int64(c.recovery.Time),
 		OutageLossIndex: uint64(c.outageLossIndex), HasEarlierLosses: c.hasEarlierLosses, RecoveryLossIndex: uint64(c.recoveryLossIndex),
+		FormerOutageIndex: uint64(c.formerOutage.Index), FormerOutageTime: int64(c.formerOutage.Time),
 	}
 }
 
@@ -99,5 +102,6 @@ func decodeChronology(message *lumenpb.LedgerChronology) chronology {
 
 		outageLossIndex: region.LedgerIndex(message.GetOutageLossIndex()), hasEarlierLosses: message.GetHasEarlierLosses(),
 		recoveryLossIndex: region.LedgerIndex(message.GetRecoveryLossIndex()),
+		formerOutage:      Moment{region.LedgerIndex(message.GetFormerOutageIndex()), time.Duration(message.GetFormerOutageTime())},
 	}
 }

@@ -94,7 +94,7 @@ func (s *State) getEdgeKey(id plan.EdgeID) edgeKey {
 
 // applyWaive replaces an automatic waiver, which would end sooner.
 func (s *State) applyWaive(control *Control) {
-	recent := slices.Clone(s.recentWaivers)
+	var recent []edgeKey
 	for _, edge := range s.ListWaivedEdges(control) {
 		waiver := Waiver{edge, WaivedByOperator}
 		if s.AcceptsWaiver(waiver) || s.HasRules(Version3) && s.waivers[edge] != NotWaived && s.HasCause(waiver) {
@@ -103,9 +103,12 @@ func (s *State) applyWaive(control *Control) {
 		}
 	}
 	if s.HasRules(Version3) {
-		slices.Sort(recent)
-		s.recentWaivers = slices.Compact(recent)
+		s.addRecentWaivers(recent)
 	}
+}
+
+func (s *State) addRecentWaivers(keys []edgeKey) {
+	s.recentWaivers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.recentWaivers, keys))))
 }
 
 // expireWaiversOfRecovery keeps only what operators have waived since the outage of the recovery that begins.

@@ -1282,6 +1282,8 @@ type LedgerChronology struct {
 	OutageLossIndex   uint64                 `protobuf:"varint,330,opt,name=outage_loss_index,json=outageLossIndex,proto3" json:"outage_loss_index,omitempty"`
 	HasEarlierLosses  bool                   `protobuf:"varint,331,opt,name=has_earlier_losses,json=hasEarlierLosses,proto3" json:"has_earlier_losses,omitempty"`
 	RecoveryLossIndex uint64                 `protobuf:"varint,332,opt,name=recovery_loss_index,json=recoveryLossIndex,proto3" json:"recovery_loss_index,omitempty"`
+	FormerOutageIndex uint64                 `protobuf:"varint,333,opt,name=former_outage_index,json=formerOutageIndex,proto3" json:"former_outage_index,omitempty"`
+	FormerOutageTime  int64                  `protobuf:"varint,334,opt,name=former_outage_time,json=formerOutageTime,proto3" json:"former_outage_time,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1368,6 +1370,20 @@ func (x *LedgerChronology) GetHasEarlierLosses() bool {
 func (x *LedgerChronology) GetRecoveryLossIndex() uint64 {
 	if x != nil {
 		return x.RecoveryLossIndex
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetFormerOutageIndex() uint64 {
+	if x != nil {
+		return x.FormerOutageIndex
+	}
+	return 0
+}
+
+func (x *LedgerChronology) GetFormerOutageTime() int64 {
+	if x != nil {
+		return x.FormerOutageTime
 	}
 	return 0
 }
@@ -1501,7 +1517,8 @@ type LedgerSnapshot struct {
 	Stops                  *StopRecords              `protobuf:"bytes,330,opt,name=stops,proto3" json:"stops,omitempty"`
 	RecentWaivers          []uint64                  `protobuf:"varint,331,rep,packed,name=recent_waivers,json=recentWaivers,proto3" json:"recent_waivers,omitempty"` // dependent << 32 | dependency
 	ArchivedRequests       *ArchivedRequests         `protobuf:"bytes,332,opt,name=archived_requests,json=archivedRequests,proto3" json:"archived_requests,omitempty"`
-	EntryVersion           uint32                    `protobuf:"varint,300,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"` // of the last entry; 0 stands for format_version
+	FormerWaivers          []uint64                  `protobuf:"varint,333,rep,packed,name=former_waivers,json=formerWaivers,proto3" json:"former_waivers,omitempty"` // as recent_waivers
+	EntryVersion           uint32                    `protobuf:"varint,300,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`           // of the last entry; 0 stands for format_version
 	Index                  uint64                    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term                   uint64                    `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	TermIndex              uint64                    `protobuf:"varint,4,opt,name=term_index,json=termIndex,proto3" json:"term_index,omitempty"`
@@ -1592,6 +1609,13 @@ func (x *LedgerSnapshot) GetRecentWaivers() []uint64 {
 func (x *LedgerSnapshot) GetArchivedRequests() *ArchivedRequests {
 	if x != nil {
 		return x.ArchivedRequests
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetFormerWaivers() []uint64 {
+	if x != nil {
+		return x.FormerWaivers
 	}
 	return nil
 }
@@ -2204,7 +2228,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
-	"\x05means\x18\x03 \x03(\x03R\x05means\"\xc3\x02\n" +
+	"\x05means\x18\x03 \x03(\x03R\x05means\"\xa3\x03\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
@@ -2214,7 +2238,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rrecovery_time\x18\x05 \x01(\x03R\frecoveryTime\x12+\n" +
 	"\x11outage_loss_index\x18\xca\x02 \x01(\x04R\x0foutageLossIndex\x12-\n" +
 	"\x12has_earlier_losses\x18\xcb\x02 \x01(\bR\x10hasEarlierLosses\x12/\n" +
-	"\x13recovery_loss_index\x18\xcc\x02 \x01(\x04R\x11recoveryLossIndex\"~\n" +
+	"\x13recovery_loss_index\x18\xcc\x02 \x01(\x04R\x11recoveryLossIndex\x12/\n" +
+	"\x13former_outage_index\x18\xcd\x02 \x01(\x04R\x11formerOutageIndex\x12-\n" +
+	"\x12former_outage_time\x18\xce\x02 \x01(\x03R\x10formerOutageTime\"~\n" +
 	"\vStopRecords\x12)\n" +
 	"\x10instance_indexes\x18\x01 \x03(\x04R\x0finstanceIndexes\x12!\n" +
 	"\fregion_index\x18\x02 \x01(\x04R\vregionIndex\x12!\n" +
@@ -2222,12 +2248,13 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc3\x12\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xeb\x12\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
 	"\x0erecent_waivers\x18\xcb\x02 \x03(\x04R\rrecentWaivers\x12H\n" +
-	"\x11archived_requests\x18\xcc\x02 \x01(\v2\x1a.lumen.v1.ArchivedRequestsR\x10archivedRequests\x12$\n" +
+	"\x11archived_requests\x18\xcc\x02 \x01(\v2\x1a.lumen.v1.ArchivedRequestsR\x10archivedRequests\x12&\n" +
+	"\x0eformer_waivers\x18\xcd\x02 \x03(\x04R\rformerWaivers\x12$\n" +
 	"\rentry_version\x18\xac\x02 \x01(\rR\fentryVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +

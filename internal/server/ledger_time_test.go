@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/consensus"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestIdleLeaderTellsFollowersTheLedgerTime(t *testing.T) {
@@ -34,4 +35,12 @@ func TestIdleLeaderTellsFollowersTheLedgerTime(t *testing.T) {
 	expectTime(25 * time.Second)
 	passTime(maxBatchInterval)
 	expectTime(25*time.Second + maxBatchInterval)
+}
+
+func TestKnownRebootedNodeLacksTheTimeSinceTheLastEntry(t *testing.T) {
+	r := newTestReplica(t)
+	r.now = r.now.Add(maxBatchInterval / 2)
+	expected := r.GetLedgerTime(r.now)
+	r.replaceState(r.now, r.coordinator.State()) // as a start without a saved time of this boot
+	testsupport.ExpectKnownIssue(t, r.GetLedgerTime(r.now) < expected, "a rebooted node's ledger time is behind until the next entry")
 }

@@ -206,3 +206,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A fault of one minute left a service without power permanently](scheduler-82-passing-crash-loop.md)
 - [Stopping a service that could not start took power from a healthy one](scheduler-85-stop-of-left-out-service.md)
 - [One process without a port counted as two ready instances](gated-87-exec-probe-counts-twice.md)
+- [A restart of the ledger after a partial outage ended controls](ledger-86-node-restart-after-partial-outage.md)
+- [A stop order stayed on the row of a former port](plans-88-order-outlasts-its-former-row.md)
