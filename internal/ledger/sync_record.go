@@ -21,7 +21,9 @@ type SyncRecord struct {
 	ConfirmationTime time.Duration
 	// Peaks holds the largest sizes that the plan had before the sync's recent changes, oldest first.
 	Peaks []SizePeak
-	Hold  RemovalHold
+	// OverallPeak is the largest size since an operator last chose or approved one. It is zero before Version3.
+	OverallPeak SizePeak
+	Hold        RemovalHold
 }
 
 // SyncReport is the latest report of the sync. client.SyncReport documents the fields.
@@ -67,7 +69,7 @@ func (s *State) applySyncUpdate(update SyncUpdate) {
 	}
 	s.sync = update.Record
 	if !s.HasRules(Version3) {
-		s.sync.Hold.Scope = nil
+		s.sync.Hold.Scope, s.sync.OverallPeak = nil, SizePeak{}
 	}
 	if update.Event.Action != "" {
 		s.recordEvent(update.Event)
@@ -75,15 +77,18 @@ func (s *State) applySyncUpdate(update SyncUpdate) {
 }
 
 func encodeSyncRecord(r SyncRecord) *lumenpb.SyncRecord {
+	var overallPeak *lumenpb.SyncRecord_Peak
+	if r.OverallPeak != (SizePeak{}) {
+		overallPeak = encodeSizePeak(r.OverallPeak)
+	}
 	return &lumenpb.SyncRecord{
 		Report: &lumenpb.SyncRecord_Report{
 			Time: int64(r.Report.Time), Interval: int64(r.Report.Interval), Problem: r.Report.Problem, SetAside: r.Report.SetAside,
 			SetAsideCount: r.Report.SetAsideCount, UnplacedCount: r.Report.UnplacedCount, PendingCount: r.Report.PendingCount, IsDeferred: r.Report.IsDeferred,
 		},
 		ConfirmationTime: int64(r.ConfirmationTime),
-		Peaks: column.Map(r.Peaks, func(peak SizePeak) *lumenpb.SyncRecord_Peak {
-			return &lumenpb.SyncRecord_Peak{Time: int64(peak.Time), Size: column.Convert[uint32](peak.Size[:])}
-		}),
+		Peaks:            column.Map(r.Peaks, encodeSizePeak),
+		OverallPeak:      overallPeak,
 		Hold: &lumenpb.SyncRecord_Hold{
 			Id: uint64(r.Hold.ID), PlanVersion: uint32(r.Hold.PlanVersion), Summary: r.Hold.Summary, Size: column.Convert[uint32](r.Hold.Size[:]), IsApproved: r.Hold.IsApproved,
 			Scope: r.Hold.Scope,
@@ -99,11 +104,18 @@ func decodeSyncRecord(message *lumenpb.SyncRecord) SyncRecord {
 			report.GetSetAsideCount(), report.GetUnplacedCount(), report.GetPendingCount(), report.GetIsDeferred(),
 		},
 		ConfirmationTime: time.Duration(message.GetConfirmationTime()),
-		Peaks: column.Map(message.GetPeaks(), func(peak *lumenpb.SyncRecord_Peak) SizePeak {
-			return SizePeak{time.Duration(peak.Time), decodePlanSize(peak.Size)}
-		}),
-		Hold: RemovalHold{region.LedgerIndex(hold.GetId()), plan.Version(hold.GetPlanVersion()), hold.GetSummary(), decodePlanSize(hold.GetSize()), hold.GetIsApproved(), hold.GetScope()},
+		Peaks:            column.Map(message.GetPeaks(), decodeSizePeak),
+		OverallPeak:      decodeSizePeak(message.GetOverallPeak()),
+		Hold:             RemovalHold{region.LedgerIndex(hold.GetId()), plan.Version(hold.GetPlanVersion()), hold.GetSummary(), decodePlanSize(hold.GetSize()), hold.GetIsApproved(), hold.GetScope()},
 	}
+}
+
+func encodeSizePeak(peak SizePeak) *lumenpb.SyncRecord_Peak {
+	return &lumenpb.SyncRecord_Peak{Time: int64(peak.Time), Size: column.Convert[uint32](peak.Size[:])}
+}
+
+func decodeSizePeak(peak *lumenpb.SyncRecord_Peak) SizePeak {
+	return SizePeak{time.Duration(peak.GetTime()), decodePlanSize(peak.GetSize())}
 }
 
 func decodePlanSize(counts []uint32) (size plan.Size) {

@@ -27,6 +27,7 @@ type SyncRecord struct {
 	ConfirmationTime int64                  `protobuf:"varint,2,opt,name=confirmation_time,json=confirmationTime,proto3" json:"confirmation_time,omitempty"`
 	Peaks            []*SyncRecord_Peak     `protobuf:"bytes,3,rep,name=peaks,proto3" json:"peaks,omitempty"`
 	Hold             *SyncRecord_Hold       `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
+	OverallPeak      *SyncRecord_Peak       `protobuf:"bytes,5,opt,name=overall_peak,json=overallPeak,proto3" json:"overall_peak,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -85,6 +86,13 @@ func (x *SyncRecord) GetPeaks() []*SyncRecord_Peak {
 func (x *SyncRecord) GetHold() *SyncRecord_Hold {
 	if x != nil {
 		return x.Hold
+	}
+	return nil
+}
+
+func (x *SyncRecord) GetOverallPeak() *SyncRecord_Peak {
+	if x != nil {
+		return x.OverallPeak
 	}
 	return nil
 }
@@ -381,13 +389,14 @@ var File_lumen_v1_sync_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_sync_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/sync.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\xa6\x05\n" +
+	"\x13lumen/v1/sync.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\xe4\x05\n" +
 	"\n" +
 	"SyncRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.lumen.v1.SyncRecord.ReportR\x06report\x12+\n" +
 	"\x11confirmation_time\x18\x02 \x01(\x03R\x10confirmationTime\x12/\n" +
 	"\x05peaks\x18\x03 \x03(\v2\x19.lumen.v1.SyncRecord.PeakR\x05peaks\x12-\n" +
-	"\x04hold\x18\x04 \x01(\v2\x19.lumen.v1.SyncRecord.HoldR\x04hold\x1a\x84\x02\n" +
+	"\x04hold\x18\x04 \x01(\v2\x19.lumen.v1.SyncRecord.HoldR\x04hold\x12<\n" +
+	"\foverall_peak\x18\x05 \x01(\v2\x19.lumen.v1.SyncRecord.PeakR\voverallPeak\x1a\x84\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x18\n" +
@@ -439,13 +448,14 @@ var file_lumen_v1_sync_proto_depIdxs = []int32{
 	2, // 0: lumen.v1.SyncRecord.report:type_name -> lumen.v1.SyncRecord.Report
 	3, // 1: lumen.v1.SyncRecord.peaks:type_name -> lumen.v1.SyncRecord.Peak
 	4, // 2: lumen.v1.SyncRecord.hold:type_name -> lumen.v1.SyncRecord.Hold
-	0, // 3: lumen.v1.SyncUpdate.record:type_name -> lumen.v1.SyncRecord
-	5, // 4: lumen.v1.SyncUpdate.event:type_name -> lumen.v1.LedgerEvent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 3: lumen.v1.SyncRecord.overall_peak:type_name -> lumen.v1.SyncRecord.Peak
+	0, // 4: lumen.v1.SyncUpdate.record:type_name -> lumen.v1.SyncRecord
+	5, // 5: lumen.v1.SyncUpdate.event:type_name -> lumen.v1.LedgerEvent
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_sync_proto_init() }

@@ -11,7 +11,7 @@ def check_move(cluster, is_sync_restarted):
     kubernetes.send_request("PATCH", "/api/v1/namespaces/default", {"metadata": {"labels": {"lumen.example/gated": "true"}}})
     kubernetes.create_pod("db", "m1")
     kubernetes.create_pod("web", "m2", annotations={"depends-on": "db"})
-    for name in ("first", "second", "third"):  # so that the removal of db.shop is not held
+    for name in ("first", "second", "third"):  # so that the removal of db.shop is not a large one
         kubernetes.create_pod(name, "m3")
     kubernetes.start_lumen()
     kubernetes.start_sync()
@@ -19,6 +19,8 @@ def check_move(cluster, is_sync_restarted):
     kubernetes.create_pod("db", "m1", namespace="default")
     kubernetes.wait_for_report()
     kubernetes.delete_pod("db-0")
+    if hold_id := kubernetes.wait_for_report().get("hold_id"):  # the removal of a hard dependency
+        cluster.run_control("sync", "approve", hold_id)
     kubernetes.wait_for_report()
     if is_sync_restarted:
         kubernetes.kill_process("sync")

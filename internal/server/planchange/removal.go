@@ -18,11 +18,24 @@ func describeLargeRemoval(active, next *plan.Plan) string {
 	return describeLargeDecrease(active.MeasureSize(), active.MeasureRemainder(next))
 }
 
+func losesMajorityOfKind(former, remainder plan.Size, kind int) bool {
+	return kind != plan.SizeEdges && 2*remainder[kind] < former[kind]
+}
+
+func losesMajority(former, remainder plan.Size) bool {
+	for kind := range former {
+		if losesMajorityOfKind(former, remainder, kind) {
+			return true
+		}
+	}
+	return false
+}
+
 func describeLargeDecrease(former, remainder plan.Size) string {
 	var parts []string
 	for kind, formerCount := range former {
 		removedCount := formerCount - remainder[kind]
-		if removedCount >= minLargeRemoval && removedCount*largeRemovalDivisor > formerCount || kind != plan.SizeEdges && 2*removedCount > formerCount {
+		if removedCount >= minLargeRemoval && removedCount*largeRemovalDivisor > formerCount || losesMajorityOfKind(former, remainder, kind) {
 			parts = append(parts, fmt.Sprintf("%d of %d %s", removedCount, formerCount, sizeNames[kind]))
 		}
 	}

@@ -3,7 +3,9 @@ package planchange
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -58,4 +60,21 @@ func coversLosses(hold ledger.RemovalHold, active *plan.Plan, losses map[uint32]
 		}
 	}
 	return len(hold.Scope) == 0 || overlaps && describeLargeDecrease(size, remainder) == ""
+}
+
+// listBrokenEdges returns the hard edges whose target next removes, while it keeps the dependent. A workload without a pod
+// may be deleted, or only wait for its next pod, and the dependent would then start without it (P1).
+func listBrokenEdges(active, next *plan.Plan) []plan.Edge {
+	isRemoved := func(id region.ServiceID) bool {
+		return id != manifest.OrchestratorID && next.Services[id].Admission == plan.Removed
+	}
+	return slices.DeleteFunc(active.ListDeclaredEdges(), func(edge plan.Edge) bool { return edge.Soft || isRemoved(edge.From) || !isRemoved(edge.To) })
+}
+
+// coversTargets is false if the target of one of edges is outside the scope of hold.
+func coversTargets(hold ledger.RemovalHold, edges []plan.Edge) bool {
+	return len(hold.Scope) == 0 || !slices.ContainsFunc(edges, func(edge plan.Edge) bool {
+		_, isCovered := slices.BinarySearch(hold.Scope, 2*uint32(edge.To))
+		return !isCovered
+	})
 }

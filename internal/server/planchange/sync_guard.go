@@ -71,30 +71,37 @@ func JudgeSyncChange(state *ledger.State, now time.Duration, options *client.Syn
 		return record, nil
 	}
 	window := convertSeconds(options.RemovalWindowSeconds)
-	record.Peaks, record.Hold = addPeak(listPeaks(state, now-window), ledger.SizePeak{Time: now, Size: active.MeasureSize()}, window), ledger.RemovalHold{}
+	record.Peaks, record.Hold = addPeak(filterPeaks(state, record.Peaks, now-window), ledger.SizePeak{Time: now, Size: active.MeasureSize()}, window), ledger.RemovalHold{}
+	peak := mergePeaks(record.Peaks)
+	record.OverallPeak = ledger.SizePeak{Time: now, Size: mergeSizes(peak, mergePeaks(filterPeaks(state, []ledger.SizePeak{record.OverallPeak}, 0)))}
 	if change.Next == nil {
 		return record, nil
-	}
-	var peak plan.Size
-	for _, listed := range record.Peaks {
-		peak = mergeSizes(peak, listed.Size)
 	}
 	size, removal := change.Next.MeasureSize(), describeLargeRemoval(active, change.Next)
 	if total := describeLargeDecrease(peak, size); removal == "" && total != "" {
 		removal = total + ", together with the changes before it"
 	}
+	if removal == "" && losesMajority(record.OverallPeak.Size, size) {
+		removal = describeLargeDecrease(record.OverallPeak.Size, size) + ", together with all changes since the plan was largest"
+	}
 	if options.IsSourceEmpty && change.Result.Diff.Instances.Removed+change.Result.Diff.Machines.Removed > 0 {
 		removal = cmp.Or(removal, "all that the scheduler ran")
 	}
-	if removal == "" {
+	brokenEdges := listBrokenEdges(active, change.Next)
+	switch {
+	case removal != "":
+		removal += formatRemovedNames(change.Result.Diff)
+	case len(brokenEdges) > 0:
+		removal = fmt.Sprintf("%s, a hard dependency of %s", active.GetServiceName(brokenEdges[0].To), active.GetServiceName(brokenEdges[0].From))
+	default:
 		return record, nil
 	}
 	// An approval names an ID, so it covers no removal that is much larger than the one that the operator saw, or is of other items.
 	record.Hold = former
-	if losses := measureLosses(active, change.Next); former.ID == 0 || describeLargeDecrease(former.Size, size) != "" || !coversLosses(former, active, losses) {
+	if losses := measureLosses(active, change.Next); former.ID == 0 || describeLargeDecrease(former.Size, size) != "" || !coversLosses(former, active, losses) || !coversTargets(former, brokenEdges) {
 		record.Hold = ledger.RemovalHold{ID: state.Index(), PlanVersion: active.Revision.Version(), Size: size, Scope: slices.Sorted(maps.Keys(losses))}
 	}
-	record.Hold.Summary = "the change removes " + removal + formatRemovedNames(change.Result.Diff)
+	record.Hold.Summary = "the change removes " + removal
 	if record.Hold.IsApproved {
 		return record, nil
 	}
@@ -113,13 +120,12 @@ func findHold(state *ledger.State) (hold ledger.RemovalHold) {
 	return hold
 }
 
-// listPeaks returns a copy of the peaks since startTime, and since the last size that an operator chose or approved.
-func listPeaks(state *ledger.State, startTime time.Duration) []ledger.SizePeak {
-	record := state.SyncRecord()
+// filterPeaks returns a copy of the peaks since startTime, and since the last size that an operator chose or approved.
+func filterPeaks(state *ledger.State, peaks []ledger.SizePeak, startTime time.Duration) []ledger.SizePeak {
 	switch {
 	case findHold(state).ID != 0: // a hold does not expire
 		startTime = 0
-	case record.Hold.IsApproved:
+	case state.SyncRecord().Hold.IsApproved:
 		return nil
 	}
 	for _, version := range state.ListPlanVersions() {
@@ -127,7 +133,7 @@ func listPeaks(state *ledger.State, startTime time.Duration) []ledger.SizePeak {
 			startTime = max(startTime, version.Event.Time)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(record.Peaks), func(peak ledger.SizePeak) bool { return peak.Time < startTime })
+	return slices.DeleteFunc(slices.Clone(peaks), func(peak ledger.SizePeak) bool { return peak.Time < startTime })
 }
 
 // addPeak modifies peaks.
@@ -137,6 +143,13 @@ func addPeak(peaks []ledger.SizePeak, added ledger.SizePeak, window time.Duratio
 		added.Size, peaks = mergeSizes(peaks[last].Size, added.Size), peaks[:last]
 	}
 	return append(peaks, added)
+}
+
+func mergePeaks(peaks []ledger.SizePeak) (size plan.Size) {
+	for _, peak := range peaks {
+		size = mergeSizes(size, peak.Size)
+	}
+	return size
 }
 
 func mergeSizes(a, b plan.Size) plan.Size {

@@ -158,6 +158,40 @@ func TestApprovalCoversOnlyTheRemovalThatWasShown(t *testing.T) {
 	l.expectSync(50, "47 of 97 instances")
 }
 
+func TestSlowDeclineIsHeldAtHalfOfTheLargestSize(t *testing.T) {
+	l := newSyncedLedger(t, 40)
+	for _, instanceCount := range []int{33, 26, 20} {
+		l.expectSync(instanceCount, "")
+		l.now += 2 * time.Hour
+	}
+	l.expectSync(19, "21 of 40 instances, together with all changes since the plan was largest")
+	l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "")
+	l.expectSync(19, "")
+	l.expectSync(18, "")
+}
+
+// P1
+func TestRemovalOfAHardDependencyIsHeld(t *testing.T) {
+	l := newSyncedLedger(t, 1)
+	expectSync := func(dependencies, others, expectedRefusal string) {
+		t.Helper()
+		body := fmt.Sprintf("services:\n- {name: web, type: gated, machines: [m1], depends_on: [%s]}\n", dependencies)
+		for name := range strings.FieldsSeq("a b c d " + others) {
+			body += fmt.Sprintf("- {name: %s, type: gated, machines: [m1]}\n", name)
+		}
+		l.expectRefusal(l.declarePlan(newSyncRequest(), regiontest.CompilePlan(t, formatSyncedMachines()+body)), expectedRefusal)
+	}
+	approveHold := func() { l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "") }
+	expectSync("db, queue, {service: cache, kind: soft}", "db queue cache", "")
+	expectSync("queue, a", "queue", "removes db, a hard dependency of web")
+	expectSync("db, queue", "db queue", "") // db has returned, and cache was a soft dependency
+	expectSync("queue", "queue", "removes db")
+	approveHold()
+	expectSync("", "", "a hard dependency of web") // the approval does not cover queue
+	approveHold()
+	expectSync("", "", "")
+}
+
 func TestOperatorsChangeSetsTheSizeThatASyncKeeps(t *testing.T) {
 	l := newSyncedLedger(t, 200)
 	l.expectSync(199, "")

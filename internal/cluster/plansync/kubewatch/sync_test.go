@@ -89,6 +89,8 @@ func (s *apiServer) checkMove(database net.Listener) {
 func (s *apiServer) checkInvalidItems() {
 	s.createPod("report", 0, "", "")
 	s.deletePod("cache", 0)
+	holdID := s.waitForState(client.SyncHeld, "cache.shop, a hard dependency of web.shop").Sync.HoldID
+	s.expectExit(0, fmt.Sprint("sync approve --reason deleted ", holdID))
 	s.createNode("n5", "annex")
 	s.createPod("mail", 0, "n5", `"lumen.example/start-watts": "many"`)
 	s.createPod("mail", 1, "n3", `"lumen.example/start-watts": "many"`)
