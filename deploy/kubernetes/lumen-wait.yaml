@@ -33,6 +33,9 @@ spec:
       expression: >-
         object.metadata.?annotations['lumen.example/service'].orValue(
         variables.workload + (request.namespace == 'default' ? '' : '.' + request.namespace))
+    # In a rollout, the revision selects the pod's own readiness probe.
+    - name: revision
+      expression: "object.metadata.?labels['controller-revision-hash'].orValue(variables.hashSuffix.substring(1))"
     - name: lateNodeTaints
       expression: "['node.kubernetes.io/not-ready', 'node.kubernetes.io/unreachable']"
   mutations:
@@ -55,6 +58,7 @@ spec:
               imagePullPolicy: 'IfNotPresent',
               command: ['/.lumen/lumend', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)', '--address=$(LUMEN_POD_IP)', variables.service],
               env: [
+                Object.spec.initContainers.env{name: 'LUMEN_REVISION', value: variables.revision},
                 Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{
                   fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.name'}}},
                 Object.spec.initContainers.env{name: 'LUMEN_POD_IP', valueFrom: Object.spec.initContainers.env.valueFrom{

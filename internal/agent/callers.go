@@ -96,7 +96,10 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 			continue
 		}
 		event := callEvent{caller: &Caller{Service: call.Service, ID: call.ID, Port: call.Port}, request: call.Request}
-		event.process = &supervisor.Caller{CallerRecord: supervisor.CallerRecord{Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port}, Release: call.Release}
+		event.process = &supervisor.Caller{CallerRecord: supervisor.CallerRecord{Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port, Revision: call.Revision}, Release: call.Release}
+		if call.Namespace.IsSeparate(p.BootID) {
+			event.process.Sandbox = supervisor.FindSandbox(call.Namespace.Inode)
+		}
 		if call.HasCommand && !call.HasPassed && !p.gate.isOpen.Load() {
 			if err := event.process.TrackProcess(call.PID); err != nil {
 				p.Logger.Warn("cannot track the command of a caller; its exit will not close its grant", "service", call.Service, "id", call.ID, "error", err)

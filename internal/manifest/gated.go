@@ -7,6 +7,18 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
+// RevisionVariable is the environment variable of lumen wait that names the revision of its pod. An earlier release would refuse a flag.
+const RevisionVariable = "LUMEN_REVISION"
+
+// SelectRevision returns the probe of a caller with the given revision.
+func (p Probe) SelectRevision(revision string) Probe {
+	if selected, isDeclared := p.Revisions[revision]; isDeclared {
+		return selected
+	}
+	p.Revisions = nil
+	return p
+}
+
 // HasOtherSupervisor reports whether an instance can run without a process that its agent could find.
 func (t ServiceType) HasOtherSupervisor() bool { return t == TypeExternal || t == TypeGated }
 

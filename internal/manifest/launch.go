@@ -10,9 +10,11 @@ import (
 )
 
 var (
-	probeKinds   = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
-	probeKeys    = slices.Concat(probeKinds, []string{"port", "timeout", "interval", "failure_threshold"})
-	booleanNames = []string{"false", "true"}
+	probeKinds        = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
+	probeOptionKeys   = []string{"port", "timeout", "interval", "failure_threshold"}
+	probeKeys         = slices.Concat(probeKinds, probeOptionKeys, []string{"revisions"})
+	revisionProbeKeys = slices.Concat([]string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC)}, probeOptionKeys)
+	booleanNames      = []string{"false", "true"}
 )
 
 // parseLaunch never quotes an argument, or the name or value of a variable, in an error.
@@ -21,7 +23,7 @@ func parseLaunch(record input.Record) Launch {
 		Command:     parseCommand(record, "command"),
 		StopCommand: parseCommand(record, "stop_command"),
 		Env:         parseEnvironment(record.Get("env")),
-		Probe:       parseProbe(record.Get("probe")),
+		Probe:       parseProbe(record.Get("probe"), probeKeys),
 		User:        record.Get("user").ParseText(),
 	}
 	if launch.User != "" && !IsValidUser(launch.User) {
@@ -70,12 +72,12 @@ func parseEnvironment(mapping input.Value) map[string]string {
 }
 
 // parseProbe accepts a mapping with timing keys alone, which adjusts the default probe.
-func parseProbe(value input.Value) Probe {
+func parseProbe(value input.Value, keys []string) Probe {
 	probe := NewProbe(ProbeDefault)
 	if !value.IsSet() {
 		return probe
 	}
-	record, _ := value.ParseRecord(probeKeys...)
+	record, _ := value.ParseRecord(keys...)
 	probe.Kind = selectProbeKind(record)
 	switch argument := record.Get(string(probe.Kind)); probe.Kind {
 	case ProbeHTTP:
@@ -101,6 +103,16 @@ func parseProbe(value input.Value) Probe {
 	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)
 	probe.Interval = parsePositiveDuration(record.Get("interval"), probe.Interval)
 	probe.FailureThreshold = record.Get("failure_threshold").ParseInteger(1, input.MaxCount, probe.FailureThreshold)
+	record.Get("revisions").ParseEntries(func(name, entry input.Value) {
+		if !name.IsSet() {
+			name.Reportf("a name in revisions is empty; expected REVISION: PROBE")
+			return
+		}
+		if probe.Revisions == nil {
+			probe.Revisions = map[string]Probe{}
+		}
+		probe.Revisions[name.ParseText()] = parseProbe(entry, revisionProbeKeys)
+	})
 	return probe
 }
 

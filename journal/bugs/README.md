@@ -50,6 +50,11 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An orphaned pod took the service name from its workload](connectors-80-orphaned-pod.md)
 - [A deleted workload hid that of the default namespace](connectors-81-deleted-workload.md)
 - [An approval applied the removal of a dependent](connectors-82-approval-of-dependent.md)
+- [A unit passed its probe through the listener of another](reading-units-share-port.md)
+- [The agent could not tell a deleted pod from a failing one](reading-pod-existence.md)
+- [A rollout judged all pods by the probe of most](reading-probe-of-each-revision.md)
+- [A slow decline emptied the plan](earlier-1.17-slow-decline.md)
+- [The sync dropped the hard edges to a workload without a pod](reading-dependency-without-pod.md)
 - [lumen doctor passed without plan.bin or raft/store](reports-83-missing-plan-or-store.md)
 - [lumen doctor still passed while the disks of the ledger nodes hung](reports-09-survey-timeout.md)
 - [A shared port made an instance ready](earlier-1.6-shared-port.md)

@@ -84,7 +84,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
 	r.DirectoryName = cmp.Or(r.DirectoryName, s.specs.Load().getDirectoryName(r.Instance, spec))
-	spec.Probe = resolveProbe(spec.Probe, cmp.Or(r.Caller.Port, spec.Port))
+	spec.Probe = resolveProbe(spec.Probe.SelectRevision(r.Caller.Revision), cmp.Or(r.Caller.Port, spec.Port))
 	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
 	if r.Instance.IsPreparation() {
 		name += " (prepare)"

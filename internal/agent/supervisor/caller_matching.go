@@ -89,13 +89,13 @@ func (s *Supervisor) listFailingCallers() (callers []CallerRecord) {
 	return callers
 }
 
-// updateExpiryTimes takes the callers that failed before the last match. Only those that are now spare ones expire.
+// updateExpiryTimes takes the callers that failed before the last match. Only those that are now spare ones expire, unless their pods exist.
 func (s *Supervisor) updateExpiryTimes(failingCallers []CallerRecord) {
 	expiryTimes := map[CallerRecord]clock.Instant{}
 	for _, caller := range s.matching.passed {
 		if expiryTime, isSet := s.matching.expiryTimes[caller]; isSet {
 			expiryTimes[caller] = expiryTime
-		} else if slices.Contains(failingCallers, caller) {
+		} else if slices.Contains(failingCallers, caller) && !caller.Sandbox.isPresent() {
 			expiryTimes[caller] = clock.Now().Add(failedCallerLifetime)
 		}
 	}
@@ -296,16 +296,16 @@ func (s *Supervisor) searchCallers(ctx context.Context, service string) {
 }
 
 // transferRow gives a failing instance to caller. If it has a grant, that closes first. The former caller stays a spare one
-// only if it may still be starting. One that was ready has probably been deleted, and another program may get its endpoint (P5).
+// only if its pod exists or it may still be starting. Any other has probably been deleted, and another program may get its endpoint (P5).
 func (s *Supervisor) transferRow(id region.InstanceID, caller CallerRecord) {
 	s.promoteCaller(caller)
 	if row, _ := s.findRow(id); row.Phase.IsOpen() {
-		if !row.Phase.IsUnready() {
+		if !row.Phase.IsUnready() || s.getRowCaller(row).Sandbox.isPresent() {
 			s.keepGrantedCaller(s.attempts[id])
 		}
 		s.attempts[id].gated.exited.set()
 	} else {
-		if o := s.observations[id]; o != nil && o.attempt.gated.hasLostReadiness {
+		if o := s.observations[id]; o != nil && o.attempt.gated.hasLostReadiness && !o.attempt.record.Caller.Sandbox.isPresent() {
 			s.matching.passed = slices.DeleteFunc(s.matching.passed, o.attempt.record.Caller.isSameCaller)
 		}
 		s.observedCallers[id] = caller

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func (m *testMachine) getObservedID(id region.InstanceID) string {
@@ -238,4 +239,34 @@ func TestReplacedCallerOfAnUnreadyGrantIsForgotten(t *testing.T) {
 	if m.hasPassedCaller(caller.CallerRecord) {
 		t.Fatal("the former caller is kept")
 	}
+}
+
+// P5
+func TestCallerGetsTheProbeOfItsRevision(t *testing.T) {
+	t.Parallel()
+	caller, port := listenAsPod(t, "db-0")
+	spec, revisionProbe := newPodSpec(port), newPodSpec(port).Probe
+	revisionProbe.Port = 1
+	spec.Probe.Revisions = map[string]manifest.Probe{"new": revisionProbe}
+	for revision, expected := range map[string]region.Phase{"old": region.PhaseObserved, "new": region.PhaseUnobserved} {
+		m := newTestMachine(t, spec)
+		m.reopen()
+		caller.Revision = revision
+		m.NotePassedCaller(caller)
+		m.MatchCallers([]region.InstanceState{{}})
+		m.Observe([]region.InstanceID{0})
+		m.expectGrantPhases(region.Grant{}, expected)
+	}
+}
+
+func TestKnownInstanceWithoutPortOrCallerIsNotProbedBesideASibling(t *testing.T) {
+	t.Parallel()
+	spec := newPodSpec(0)
+	spec.Probe.Kind, spec.Probe.Command = manifest.ProbeExec, []string{"script-that-reads-the-index-from-its-environment"}
+	m := newTestMachine(t, spec, spec)
+	m.reopen()
+	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseIdle), buildRow(1, region.PhaseIdle)})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	testsupport.ExpectKnownIssue(t, m.matching.isShadowed[1], "the second instance is not probed")
 }

@@ -23,7 +23,7 @@ type GatedRunner interface {
 	RepeatCall(grant region.Grant, caller *Caller, mayJoin bool)
 	// NoteCallerExit closes a grant that has no tracked process.
 	NoteCallerExit(grant region.Grant)
-	// CloseDepartedGrant is NoteCallerExit, unless a stop_command is to show the exit.
+	// CloseDepartedGrant is NoteCallerExit, unless the caller's pod still exists, or its unit or a stop_command is to show the exit.
 	CloseDepartedGrant(grant region.Grant)
 	// NotePassedCaller takes a start behind the open gate. It closes the caller's earlier grant, if that has no tracked process.
 	NotePassedCaller(caller CallerRecord)
@@ -44,10 +44,12 @@ var errCallerGone = errors.New("the caller has gone")
 
 // CallerRecord is what an agent saves of a caller. Address and Port, if set, replace those of the plan.
 type CallerRecord struct {
-	Service string     `json:"service,omitempty"`
-	ID      string     `json:"id"`
-	Address netip.Addr `json:"address,omitzero"`
-	Port    uint16     `json:"port,omitempty"`
+	Service  string     `json:"service,omitempty"`
+	ID       string     `json:"id"`
+	Address  netip.Addr `json:"address,omitzero"`
+	Port     uint16     `json:"port,omitempty"`
+	Sandbox  Sandbox    `json:"sandbox,omitzero"`
+	Revision string     `json:"revision,omitempty"`
 }
 
 func (c CallerRecord) isSameCaller(other CallerRecord) bool {
@@ -154,8 +156,9 @@ func (s *Supervisor) NoteCallerExit(grant region.Grant) {
 func (s *Supervisor) CloseDepartedGrant(grant region.Grant) {
 	s.mutex.Lock()
 	a := s.attempts[grant.Instance]
+	mayHaveEnded := a != nil && !hasFired(a.stopRequested) && !a.isSystemdUnit() && !a.gated.latest.Sandbox.isPresent()
 	s.mutex.Unlock()
-	if a != nil && !hasFired(a.stopRequested) {
+	if mayHaveEnded {
 		s.NoteCallerExit(grant)
 	}
 }
@@ -208,7 +211,7 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 	default:
 		a.record.Caller = call.caller.CallerRecord
 		a.supervisor.mutex.Lock()
-		a.gated.latest.Address, a.gated.latest.Port = call.caller.Address, call.caller.Port
+		a.gated.latest.Address, a.gated.latest.Port, a.gated.latest.Sandbox = call.caller.Address, call.caller.Port, call.caller.Sandbox
 		a.supervisor.mutex.Unlock()
 		a.startTimers()
 		a.saveRecord()

@@ -113,11 +113,24 @@ func (g *portGuard) checkSharedPort(ctx context.Context, a *attempt) error {
 		}
 	}
 	g.sharedListeners, g.sharedFailure = listeners, nil
-	for id, sharer := range sharers {
-		// The processes of an external instance have no marker. A gated one may have its own address.
-		if !isHolder[a.grant.Instance] && (isHolder[id] || sharer.Type == manifest.TypeExternal && !a.spec.isExternal()) {
-			g.sharedFailure = fmt.Errorf("it does not listen on %s, which %s/%d declares too; give one of them another port", endpoint, sharer.ServiceName, sharer.Index)
+	if !isHolder[a.grant.Instance] {
+		if other := findOtherHolder(a.spec, sharers, isHolder, listListenerCgroups(listeners)); other != nil {
+			g.sharedFailure = fmt.Errorf("it does not listen on %s, which %s/%d declares too; give one of them another port", endpoint, other.ServiceName, other.Index)
 		}
 	}
 	return g.sharedFailure
+}
+
+// findOtherHolder returns a sharer that listens in place of spec, or nil. isHolder is by marker, and cgroups are those of all processes that listen.
+func findOtherHolder(spec Spec, sharers map[region.InstanceID]Spec, isHolder map[region.InstanceID]bool, cgroups []string) *Spec {
+	if slices.ContainsFunc(cgroups, spec.isUnitCgroup) {
+		return nil
+	}
+	for id, sharer := range sharers {
+		// The processes of an external instance have no marker. A gated one may have its own address.
+		if isHolder[id] || slices.ContainsFunc(cgroups, sharer.isUnitCgroup) || sharer.Type == manifest.TypeExternal && !spec.isExternal() {
+			return &sharer
+		}
+	}
+	return nil
 }

@@ -162,6 +162,14 @@ func computeStartProbeDelay(kind manifest.ProbeKind, age time.Duration) time.Dur
 }
 
 func (a *attempt) probeOnce(ctx context.Context) error {
+	err := a.runDeclaredProbe(ctx)
+	if err == nil && a.record.Caller.Sandbox.isRemoved() {
+		return errSandboxRemoved
+	}
+	return err
+}
+
+func (a *attempt) runDeclaredProbe(ctx context.Context) error {
 	settings := a.spec.Probe
 	if settings.Kind == manifest.ProbeExec {
 		return a.runExecProbe(ctx)

@@ -44,6 +44,10 @@ type Request struct {
 	// Address and Port, if set, replace those of the plan in the instance's probe.
 	Address netip.Addr `json:"address,omitzero"`
 	Port    uint16     `json:"port,omitempty"`
+	// Revision selects one of the Revisions of the service's probe.
+	Revision string `json:"revision,omitempty"`
+	// Namespace lets the agent notice the deletion of a pod.
+	Namespace NetworkNamespace `json:"network_namespace,omitzero"`
 	// HasCommand means that the calling process becomes the instance.
 	HasCommand bool `json:"has_command,omitempty"`
 	// HasExited makes the request a notice that nothing of the caller's last start runs. It gets no reply.

@@ -13,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cli/cmdline"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -63,6 +64,7 @@ func newWaitCommand() *cobra.Command {
 func runWait(command *cobra.Command, directory, invocation string, request wait.Request, arguments []string) error {
 	if !wait.IsInvocationReleased(directory, request, invocation) {
 		bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
+		request.Namespace, request.Revision = wait.ReadNetworkNamespace(bootID), os.Getenv(manifest.RevisionVariable)
 		ctx, cancel := cmdline.CancelOnTermination(command)
 		err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
 		cancel()

@@ -38,3 +38,20 @@ func TestRolloutChangesTheProbeWithMostPods(t *testing.T) {
 		}
 	}
 }
+
+// P5
+func TestEachRevisionOfARolloutHasItsOwnProbe(t *testing.T) {
+	c := newTestCluster()
+	for number, revision := range []string{"old", "new", "new"} {
+		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
+			"spec": {"nodeName": "n1", "initContainers": [{"env": [{"name": "LUMEN_REVISION", "value": %q}]}],
+			"containers": [{"readinessProbe": {"httpGet": {"path": %[2]q, "port": 80}}}]}}`, number, revision)))
+		imported, err := c.Import(nil)
+		inputtest.CheckErrors(t, err)
+		for _, expected := range []string{"old", revision} {
+			if actual := imported.Services[0].Launch.Probe.SelectRevision(expected).Target; actual != "/"+expected || len(imported.Notes) > 0 {
+				t.Errorf("with %d pods, revision %s has the probe %s and the notes %q; expected its own, and no note", number+1, expected, actual, imported.Notes)
+			}
+		}
+	}
+}

@@ -26,8 +26,9 @@ func addGatedService(imported *manifest.Import, found *workload, names serviceNa
 	if found.isStatic { // no admission policy reaches it, so Lumen can only probe it
 		service.Type = manifest.TypeExternal
 	}
-	probe := &service.Launch.Probe
-	probe.Kind, probe.Target, probe.Port, probe.Timeout = found.probe.kind, found.probe.target, found.probe.port, max(probe.Timeout, found.probe.timeout)
+	probe := found.probe.buildProbe()
+	probe.Revisions = found.revisionProbes
+	service.Launch.Probe = probe
 	if found.probe.loss != "" {
 		outcome := "is ready once its port accepts a connection"
 		if probe.Kind == manifest.ProbeDefault {

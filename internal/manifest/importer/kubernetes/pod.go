@@ -42,6 +42,7 @@ type podTemplate struct {
 	file        string // as in input.Position
 	annotations annotations
 	probe       podProbe
+	revision    string // with which the pod calls lumen wait
 	isStatic    bool
 	hasOrdinals bool
 	// replace does not consider the pod's claims.
@@ -92,6 +93,18 @@ func findCalledService(object *Object) string {
 	return ""
 }
 
+// findRevision returns the revision that the admission policy has given the init container, or "".
+func findRevision(object *Object) string {
+	for _, c := range object.Spec.InitContainers {
+		for _, variable := range c.Env {
+			if variable.Name == manifest.RevisionVariable {
+				return variable.Value
+			}
+		}
+	}
+	return ""
+}
+
 func (o Options) convertPod(object *Object, position input.Position) pod {
 	controller := findController(object)
 	key := o.findWorkload(object, controller)
@@ -99,7 +112,8 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object), isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
+			probe: translateProbe(object), revision: findRevision(object),
+			isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),

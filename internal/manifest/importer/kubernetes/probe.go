@@ -53,6 +53,12 @@ type podProbe struct {
 	hasOthers bool
 }
 
+func (p podProbe) buildProbe() manifest.Probe {
+	probe := manifest.NewProbe(p.kind)
+	probe.Target, probe.Port, probe.Timeout = p.target, p.port, max(probe.Timeout, p.timeout)
+	return probe
+}
+
 // translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first TCP port.
 func translateProbe(object *Object) (probe podProbe) {
 	containers := object.Spec.Containers

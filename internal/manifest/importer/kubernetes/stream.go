@@ -39,6 +39,7 @@ type Object struct {
 		InitContainers []struct {
 			Name    string
 			Command []string
+			Env     []struct{ Name, Value string }
 		}
 		NodeSelector struct {
 			Hostname string `json:"kubernetes.io/hostname"`

@@ -65,7 +65,9 @@ type workload struct {
 	pendingCount int
 	claims       []claimName
 	position     input.Position
-	// otherProbeCount is the number of placed pods that declare another probe.
+	// revisionProbes has the probes that differ from probe, by revision.
+	revisionProbes map[string]manifest.Probe
+	// otherProbeCount is the number of placed pods that declare another probe than the one that they get.
 	otherProbeCount int
 	// formerHardTargets is as in manifest.ImportedService.
 	formerHardTargets []string
@@ -118,6 +120,7 @@ func (s *podSet) getSummary() *workload {
 		}
 	}
 	s.selectProbe(found)
+	s.addRevisionProbes(found)
 	s.summary = found
 	return found
 }
@@ -144,7 +147,35 @@ func (s *podSet) selectProbe(found *workload) {
 			selected, selectedCount = member, count
 		}
 	}
-	found.probe, found.otherProbeCount = selected.template.Value().probe, len(found.placements)-selectedCount
+	found.probe = selected.template.Value().probe
+}
+
+// addRevisionProbes gives a revision its own probe if all its pods agree on it. Pending and terminating pods count, since they can run before the next import.
+func (s *podSet) addRevisionProbes(found *workload) {
+	if !slices.ContainsFunc(s.sorted, func(member pod) bool { return member.template.Value().probe != found.probe }) {
+		return
+	}
+	probes, isAmbiguous := map[string]podProbe{}, map[string]bool{"": true}
+	for _, member := range s.sorted {
+		template := member.template.Value()
+		if former, isKnown := probes[template.revision]; isKnown && former != template.probe {
+			isAmbiguous[template.revision] = true
+		}
+		probes[template.revision] = template.probe
+	}
+	for revision, probe := range probes {
+		if probe != found.probe && !isAmbiguous[revision] {
+			if found.revisionProbes == nil {
+				found.revisionProbes = map[string]manifest.Probe{}
+			}
+			found.revisionProbes[revision] = probe.buildProbe()
+		}
+	}
+	for _, member := range s.sorted {
+		if template := member.template.Value(); member.state == podPlaced && template.probe != found.probe && isAmbiguous[template.revision] {
+			found.otherProbeCount++
+		}
+	}
 }
 
 // compareRecency puts the newest placed pod first, so that the annotations of a rollout apply with its first pod.

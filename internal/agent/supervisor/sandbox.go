@@ -1,0 +1,56 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sandbox is the mount of a pod's network namespace. The container runtime removes it when it releases the pod's address,
+// so it shows whether a pod exists, although a deleted one reports no exit. The zero value means unknown.
+type Sandbox struct {
+	Path  string `json:"path"`
+	Inode uint64 `json:"inode"`
+}
+
+// FindSandbox returns the zero value unless the network namespace with inode is mounted where the agent can see it.
+func FindSandbox(inode uint64) Sandbox {
+	mountTable, _ := os.ReadFile("/proc/self/mountinfo") // without it, the sandbox is unknown
+	return selectSandbox(string(mountTable), inode)
+}
+
+// selectSandbox takes the shortest path. A longer one is a copy below a mount of the host's files, which may end before the pod.
+func selectSandbox(mountTable string, inode uint64) (selected Sandbox) {
+	const rootField, pathField = 3, 4
+	root := fmt.Sprintf("net:[%d]", inode)
+	for line := range strings.Lines(mountTable) {
+		if fields := strings.Fields(line); len(fields) > pathField && fields[rootField] == root {
+			if candidate := (Sandbox{fields[pathField], inode}); (selected.Path == "" || len(candidate.Path) < len(selected.Path)) && candidate.isPresent() {
+				selected = candidate
+			}
+		}
+	}
+	return selected
+}
+
+var errSandboxRemoved = errors.New("the network namespace of its pod has been removed, so another program answers its probe")
+
+// checkMount returns errSandboxRemoved, or another error if it cannot tell.
+func (s Sandbox) checkMount() error {
+	if s.Path == "" {
+		return os.ErrInvalid
+	}
+	var status unix.Stat_t
+	err := unix.Stat(s.Path, &status)
+	if errors.Is(err, unix.ENOENT) || err == nil && status.Ino != s.Inode {
+		return errSandboxRemoved
+	}
+	return err
+}
+
+func (s Sandbox) isPresent() bool { return s.checkMount() == nil }
+
+func (s Sandbox) isRemoved() bool { return errors.Is(s.checkMount(), errSandboxRemoved) }
