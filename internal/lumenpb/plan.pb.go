@@ -41,9 +41,11 @@ type EncodedPlan struct {
 	DirectoryHeirs   []uint32               `protobuf:"varint,100,rep,packed,name=directory_heirs,json=directoryHeirs,proto3" json:"directory_heirs,omitempty"`
 	DirectoryOwners  []uint32               `protobuf:"varint,101,rep,packed,name=directory_owners,json=directoryOwners,proto3" json:"directory_owners,omitempty"`
 	// Pairs of a removed row and the row that took over from it. Only the choice of rows for a later plan reads them.
-	FormerRows     []uint32 `protobuf:"varint,310,rep,packed,name=former_rows,json=formerRows,proto3" json:"former_rows,omitempty"`
-	LaterRows      []uint32 `protobuf:"varint,311,rep,packed,name=later_rows,json=laterRows,proto3" json:"later_rows,omitempty"`
-	ReplaceAfterNs int64    `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
+	FormerRows []uint32 `protobuf:"varint,310,rep,packed,name=former_rows,json=formerRows,proto3" json:"former_rows,omitempty"`
+	LaterRows  []uint32 `protobuf:"varint,311,rep,packed,name=later_rows,json=laterRows,proto3" json:"later_rows,omitempty"`
+	// False in the plans of earlier releases, which lack these pairs.
+	HasLaterRows   bool  `protobuf:"varint,312,opt,name=has_later_rows,json=hasLaterRows,proto3" json:"has_later_rows,omitempty"`
+	ReplaceAfterNs int64 `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	// The manifest has `break_cycles: fastest`.
 	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
 	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused, and beside packed_columns.
@@ -211,6 +213,13 @@ func (x *EncodedPlan) GetLaterRows() []uint32 {
 		return x.LaterRows
 	}
 	return nil
+}
+
+func (x *EncodedPlan) GetHasLaterRows() bool {
+	if x != nil {
+		return x.HasLaterRows
+	}
+	return false
 }
 
 func (x *EncodedPlan) GetReplaceAfterNs() int64 {
@@ -564,33 +573,34 @@ func (x *PlanMachines) GetSpareSlots() []uint32 {
 }
 
 type PlanService struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Admission           uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
-	Type                uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	MinReady            int64                  `protobuf:"varint,3,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
-	Priority            int64                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	StartMilliwatts     int64                  `protobuf:"varint,5,opt,name=start_milliwatts,json=startMilliwatts,proto3" json:"start_milliwatts,omitempty"`
-	RunMilliwatts       int64                  `protobuf:"varint,6,opt,name=run_milliwatts,json=runMilliwatts,proto3" json:"run_milliwatts,omitempty"`
-	WarmupNs            int64                  `protobuf:"varint,7,opt,name=warmup_ns,json=warmupNs,proto3" json:"warmup_ns,omitempty"`
-	StartEstimateNs     int64                  `protobuf:"varint,8,opt,name=start_estimate_ns,json=startEstimateNs,proto3" json:"start_estimate_ns,omitempty"`
-	StartTimeoutNs      int64                  `protobuf:"varint,9,opt,name=start_timeout_ns,json=startTimeoutNs,proto3" json:"start_timeout_ns,omitempty"`
-	StopTimeoutNs       int64                  `protobuf:"varint,10,opt,name=stop_timeout_ns,json=stopTimeoutNs,proto3" json:"stop_timeout_ns,omitempty"`
-	SoftTimeoutNs       int64                  `protobuf:"varint,11,opt,name=soft_timeout_ns,json=softTimeoutNs,proto3" json:"soft_timeout_ns,omitempty"`
-	MaxAttempts         int64                  `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
-	MaxStarts           int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
-	MaxDependentStarts  int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
-	StartTogether       uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
-	Replace             uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
-	UnreadyTimeoutNs    int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
-	RemovedCount        uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
-	LaunchChangeCount   uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
-	HasExecProbe        bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
-	ProbePort           uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
-	MayIgnorePreemption bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
-	Prepare             *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	ReclaimedCount      uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Admission            uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	Type                 uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	MinReady             int64                  `protobuf:"varint,3,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
+	Priority             int64                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	StartMilliwatts      int64                  `protobuf:"varint,5,opt,name=start_milliwatts,json=startMilliwatts,proto3" json:"start_milliwatts,omitempty"`
+	RunMilliwatts        int64                  `protobuf:"varint,6,opt,name=run_milliwatts,json=runMilliwatts,proto3" json:"run_milliwatts,omitempty"`
+	WarmupNs             int64                  `protobuf:"varint,7,opt,name=warmup_ns,json=warmupNs,proto3" json:"warmup_ns,omitempty"`
+	StartEstimateNs      int64                  `protobuf:"varint,8,opt,name=start_estimate_ns,json=startEstimateNs,proto3" json:"start_estimate_ns,omitempty"`
+	StartTimeoutNs       int64                  `protobuf:"varint,9,opt,name=start_timeout_ns,json=startTimeoutNs,proto3" json:"start_timeout_ns,omitempty"`
+	StopTimeoutNs        int64                  `protobuf:"varint,10,opt,name=stop_timeout_ns,json=stopTimeoutNs,proto3" json:"stop_timeout_ns,omitempty"`
+	SoftTimeoutNs        int64                  `protobuf:"varint,11,opt,name=soft_timeout_ns,json=softTimeoutNs,proto3" json:"soft_timeout_ns,omitempty"`
+	MaxAttempts          int64                  `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	MaxStarts            int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
+	MaxDependentStarts   int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
+	StartTogether        uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
+	Replace              uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
+	UnreadyTimeoutNs     int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
+	RemovedCount         uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	LaunchChangeCount    uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
+	HasExecProbe         bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
+	ProbePort            uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
+	MayIgnorePreemption  bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
+	Prepare              *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	ReclaimedCount       uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
+	OrphanDirectoryCount uint32                 `protobuf:"varint,212,opt,name=orphan_directory_count,json=orphanDirectoryCount,proto3" json:"orphan_directory_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlanService) Reset() {
@@ -787,6 +797,13 @@ func (x *PlanService) GetPrepare() *PlanPreparation {
 func (x *PlanService) GetReclaimedCount() uint32 {
 	if x != nil {
 		return x.ReclaimedCount
+	}
+	return 0
+}
+
+func (x *PlanService) GetOrphanDirectoryCount() uint32 {
+	if x != nil {
+		return x.OrphanDirectoryCount
 	}
 	return 0
 }
@@ -1004,7 +1021,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xcf\b\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xf6\b\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -1026,7 +1043,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\vformer_rows\x18\xb6\x02 \x03(\rR\n" +
 	"formerRows\x12\x1e\n" +
 	"\n" +
-	"later_rows\x18\xb7\x02 \x03(\rR\tlaterRows\x12(\n" +
+	"later_rows\x18\xb7\x02 \x03(\rR\tlaterRows\x12%\n" +
+	"\x0ehas_later_rows\x18\xb8\x02 \x01(\bR\fhasLaterRows\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
@@ -1060,7 +1078,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\tqueryable\x18\x96\x01 \x03(\rR\tqueryable\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\x9f\a\n" +
+	"spareSlots\"\xd6\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1088,7 +1106,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"probe_port\x18e \x01(\rR\tprobePort\x123\n" +
 	"\x15may_ignore_preemption\x18\x8c\x01 \x01(\bR\x13mayIgnorePreemption\x124\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\x12(\n" +
-	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\"q\n" +
+	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\x125\n" +
+	"\x16orphan_directory_count\x18\xd4\x01 \x01(\rR\x14orphanDirectoryCount\"q\n" +
 	"\x0fPlanPreparation\x12\x1f\n" +
 	"\vestimate_ns\x18\x01 \x01(\x03R\n" +
 	"estimateNs\x12\x1e\n" +

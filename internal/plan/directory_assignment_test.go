@@ -18,6 +18,8 @@ type planHistory struct {
 	replace  manifest.ReplacePolicy
 	running  []region.InstanceID
 	versions []*plan.Plan
+
+	reclaimsRows bool
 }
 
 func (h *planHistory) parsePlacement(text string) (placement manifest.Instance) {
@@ -35,6 +37,9 @@ func (h *planHistory) changePlan(change func(*plan.Successor)) {
 		earlier := slices.Clone(h.versions[:len(h.versions)-1])
 		slices.Reverse(earlier)
 		successor.NoteEarlierPlans(slices.Values(earlier))
+		if h.reclaimsRows {
+			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
+		}
 		change(successor)
 	}))
 }

@@ -48,6 +48,7 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	}
 	message.DirectoryHeirs, message.DirectoryOwners = encodeRowPairs(p.directoryOwners)
 	message.FormerRows, message.LaterRows = encodeRowPairs(p.laterRows)
+	message.HasLaterRows = p.hasLaterRows
 	if p.needsPackedColumns() {
 		p.encodePackedColumns(message)
 	} else {
@@ -124,7 +125,8 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		HasExecProbe:       service.HasExecProbe,
 		ProbePort:          uint32(service.ProbePort),
 
-		MayIgnorePreemption: service.MayIgnorePreemption,
+		MayIgnorePreemption:  service.MayIgnorePreemption,
+		OrphanDirectoryCount: service.OrphanDirectoryCount,
 	}
 }
 

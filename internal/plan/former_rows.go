@@ -47,17 +47,17 @@ func listContinuations(active, next *Plan) (moves []Move) {
 	return slices.Concat(moves, ListDirectoryTransfers(active, next), ListRelocations(active, next))
 }
 
-// NoteEarlierPlans takes the predecessors of the active plan, newest first. They show which instance left a row that an earlier
-// release removed. A move reads them only if it finds such a row.
-func (s *Successor) NoteEarlierPlans(plans iter.Seq[*Plan]) { s.earlierPlans = plans }
-
-// findEarlierLaterRow is laterRows, as far as the earlier plans reach.
-func (s *Successor) findEarlierLaterRow(id region.InstanceID) (laterRow region.InstanceID, exists bool) {
-	if s.earlierLaterRows == nil && s.earlierPlans != nil {
-		s.earlierLaterRows = traceLaterRows(s.active, s.earlierPlans)
+// NoteEarlierPlans takes the predecessors of the active plan, newest first, and must precede the change. They show which instance
+// left a row that an earlier release removed. Only the first change after the upgrade reads them, and it stores the result.
+func (s *Successor) NoteEarlierPlans(plans iter.Seq[*Plan]) {
+	hasRemovedRows := func(service Service) bool { return service.RemovedCount > 0 && service.Type != manifest.TypeGated }
+	if s.active.hasLaterRows || !slices.ContainsFunc(s.active.Services, hasRemovedRows) {
+		return
 	}
-	laterRow, exists = s.earlierLaterRows[id]
-	return laterRow, exists
+	traced := *s.active
+	traced.laterRows = traceLaterRows(s.active, plans)
+	maps.Copy(traced.laterRows, s.active.laterRows)
+	s.active = &traced
 }
 
 func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) map[region.InstanceID]region.InstanceID {
@@ -81,7 +81,7 @@ func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) map[region.Insta
 				present = noInstance
 			}
 			presentRows[id] = present
-			if !isSeen[id] && present != noInstance && active.HasSameInstance(earlier, id) {
+			if !isSeen[id] && present != noInstance && !active.IsDeclared(id) && active.HasSameInstance(earlier, id) {
 				laterRows[id] = present
 			}
 			isSeen[id] = true
@@ -97,14 +97,24 @@ func (p *Plan) isSuperseded(id region.InstanceID) bool {
 	return exists && p.GetPlacement(laterRow) == p.GetPlacement(id)
 }
 
-// listRemovedDuplicates returns the removed rows with the service, machine and port of placement.
-func (p *Plan) listRemovedDuplicates(placement Instance) (ids []region.InstanceID) {
-	for _, id := range p.ListHostedInstances(placement.Machine)[len(p.Machines[placement.Machine].Instances):] {
-		if row := p.Instances[id]; row.Service == placement.Service && row.Port == placement.Port {
-			ids = append(ids, id)
+// listDuplicates returns the rows with the service, machine and port of placement.
+func (p *Plan) listDuplicates(placement Instance) (ids []region.InstanceID) {
+	if int(placement.Machine) >= len(p.Machines) || int(placement.Service) >= len(p.Services) {
+		return nil
+	}
+	removed := p.ListHostedInstances(placement.Machine)[len(p.Machines[placement.Machine].Instances):]
+	for _, candidates := range [][]region.InstanceID{p.ListLocalInstances(placement.Machine, placement.Service), removed} {
+		for _, id := range candidates {
+			if row := p.Instances[id]; row.Service == placement.Service && row.Port == placement.Port {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids
+}
+
+func (p *Plan) listRemovedDuplicates(placement Instance) []region.InstanceID {
+	return slices.DeleteFunc(p.listDuplicates(placement), p.IsDeclared)
 }
 
 // precedesLaterDuplicate reports whether the reuse of a row that its instance has left would give its outdated
@@ -116,29 +126,21 @@ func (s *Successor) precedesLaterDuplicate(id region.InstanceID) bool {
 }
 
 // guardsDirectory reports whether a row has the data of a declared instance that has moved to another machine. Without the row,
-// a sibling that moves there would get that directory.
+// a sibling that moves there would get that directory, or the instance itself would skip it as an orphan.
 func (s *Successor) guardsDirectory(id region.InstanceID) bool {
 	row, laterRow, service := s.active.Instances[id], s.active.laterRows[id], s.active.GetService(id)
-	hasData := service.Replace == manifest.ReplaceNever && service.Type != manifest.TypeGated
-	return hasData && len(service.Instances) > 1 && s.active.IsDeclared(laterRow) && s.active.Instances[laterRow].Machine != row.Machine &&
-		!s.next.Machines[row.Machine].IsRemoved
+	return service.hasData() && (len(service.Instances) > 1 || service.OrphanDirectoryCount > 0) && s.active.IsDeclared(laterRow) &&
+		s.active.Instances[laterRow].Machine != row.Machine && !s.next.Machines[row.Machine].IsRemoved
 }
 
 // findFormerRow returns the removed row that a moved instance left at its destination, or noInstance. Any other row has the data
 // of another instance. It takes none that may still run.
 func (s *Successor) findFormerRow(placement Placement, isTaken map[region.InstanceID]bool) region.InstanceID {
 	active := s.active
-	ids := active.listRemovedDuplicates(Instance{Service: active.Instances[placement.ID].Service, Machine: placement.Machine, Port: placement.Port})
+	ids := active.listRemovedDuplicates(active.buildMovedRow(placement))
 	slices.Sort(ids)
 	for _, id := range slices.Backward(ids) { // earlier releases added a row at each move
-		if isTaken[id] || s.hasProcess(id) {
-			continue
-		}
-		laterRow, exists := active.laterRows[id]
-		if !exists {
-			laterRow, exists = s.findEarlierLaterRow(id)
-		}
-		if exists && laterRow == placement.ID {
+		if laterRow, exists := active.laterRows[id]; exists && laterRow == placement.ID && !isTaken[id] && !s.hasProcess(id) {
 			return id
 		}
 	}

@@ -23,6 +23,10 @@ type Placement struct {
 	manifest.Instance
 }
 
+func (p *Plan) buildMovedRow(placement Placement) Instance {
+	return Instance{Service: p.Instances[placement.ID].Service, Machine: placement.Machine, Port: placement.Port}
+}
+
 // MoveAll is Move for several distinct instances.
 func (s *Successor) MoveAll(placements []Placement) {
 	p, origins := s.next, make(map[region.InstanceID]region.InstanceID, len(placements))
@@ -40,7 +44,9 @@ func (s *Successor) MoveAll(placements []Placement) {
 	for _, move := range s.active.Moves {
 		isTaken[move.Origin] = true
 	}
+	var duplicates []region.InstanceID // the reuse of one would give its directory to a moved instance
 	for _, placement := range placements {
+		duplicates = append(duplicates, s.active.listRemovedDuplicates(s.active.buildMovedRow(placement))...)
 		moved, destination := s.active.Instances[placement.ID], origins[placement.ID]
 		if s.active.GetPlacement(destination) != placement.Instance {
 			destination = s.findFormerRow(placement, isTaken)
@@ -51,12 +57,12 @@ func (s *Successor) MoveAll(placements []Placement) {
 		}
 		service.Instances[moved.Index], isTaken[destination] = destination, true
 	}
-	allocator := s.newRowAllocator()
+	allocator := s.newRowAllocator(duplicates...)
 	for _, placement := range placements {
 		moved := s.active.Instances[placement.ID]
 		destination := &p.Services[moved.Service].Instances[moved.Index]
 		if *destination == noInstance {
-			*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
+			*destination = allocator.allocateMovedRow(placement)
 		}
 		if origin := origins[placement.ID]; origin != *destination {
 			p.Moves = append(p.Moves, Move{origin, *destination})

@@ -43,7 +43,8 @@ type Plan struct {
 	// directoryOwners holds the exceptions of GetDirectoryOwner.
 	directoryOwners map[region.InstanceID]region.InstanceID
 	// laterRows has, by removed row, the row to which its instance has since moved, or a duplicate that was declared after it.
-	laterRows map[region.InstanceID]region.InstanceID
+	laterRows    map[region.InstanceID]region.InstanceID
+	hasLaterRows bool // false if an earlier release built the plan
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
 	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant
@@ -104,6 +105,8 @@ type Service struct {
 	ProbePort         uint16              // that its probe declares at the machine's address; 0 in a plan of an earlier release
 	// MayIgnorePreemption is set for a gated service without a stop_command. It is false in the plans of earlier releases.
 	MayIgnorePreemption bool
+	// OrphanDirectoryCount is 0 where countOrphanDirectories can derive it.
+	OrphanDirectoryCount uint32
 }
 
 // Instance is one placement.

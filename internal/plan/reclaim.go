@@ -73,15 +73,9 @@ func (p *Plan) listRemovedInstances(service region.ServiceID) []region.InstanceI
 // is true, or -1. The data directories of such rows are numbered in the order of their IDs.
 func (p *Plan) findLastDuplicate(placement Instance, isCounted func(region.InstanceID) bool) int {
 	last := -1
-	if int(placement.Machine) >= len(p.Machines) || int(placement.Service) >= len(p.Services) {
-		return last
-	}
-	removed := p.ListHostedInstances(placement.Machine)[len(p.Machines[placement.Machine].Instances):]
-	for _, ids := range [][]region.InstanceID{p.ListLocalInstances(placement.Machine, placement.Service), removed} {
-		for _, id := range ids {
-			if row := p.Instances[id]; row.Service == placement.Service && row.Port == placement.Port && isCounted(id) {
-				last = max(last, int(id))
-			}
+	for _, id := range p.listDuplicates(placement) {
+		if isCounted(id) {
+			last = max(last, int(id))
 		}
 	}
 	return last
@@ -103,12 +97,13 @@ type rowAllocator struct {
 }
 
 // newRowAllocator needs each Service.Instances of the next plan, with noInstance for the added ones, and its Moves.
-func (s *Successor) newRowAllocator() *rowAllocator {
+// It reuses none of keptRows.
+func (s *Successor) newRowAllocator(keptRows ...region.InstanceID) *rowAllocator {
 	a := &rowAllocator{Successor: s, spareRows: make([]freeRows, len(s.next.Services)), lastIDs: map[Instance]region.InstanceID{}}
 	if s.isUnused == nil {
 		return a
 	}
-	isFree := s.markFreeRows()
+	isFree := s.markFreeRows(keptRows)
 	isKept := func(id region.InstanceID) bool { return !isFree[id] }
 	listFreeRows := func(service region.ServiceID) (free []region.InstanceID) {
 		for _, id := range s.active.listRemovedInstances(service) {
@@ -165,7 +160,7 @@ func (a *rowAllocator) countRowsBeside(orphan region.InstanceID) int {
 }
 
 // markFreeRows returns, by ID, whether a row is removed and neither the ledger nor one of the two plans refers to it.
-func (s *Successor) markFreeRows() []bool {
+func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	isFree := make([]bool, len(s.active.Instances))
 	for service := range region.ServiceID(len(s.active.Services)) {
 		for _, id := range s.active.listRemovedInstances(service) {
@@ -179,6 +174,7 @@ func (s *Successor) markFreeRows() []bool {
 			}
 		}
 	}
+	keepRows(keptRows...)
 	for service := range s.next.Services {
 		keepRows(s.next.Services[service].Instances...)
 	}

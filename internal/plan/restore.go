@@ -25,13 +25,23 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 		}
 	}
 	convertIDs()
-	allocator, isNeeded := s.newRowAllocator(), map[region.InstanceID]bool{}
+	isNeeded := map[region.InstanceID]bool{}
 	for _, move := range earlier.Moves {
 		isNeeded[move.Origin] = true
 	}
 	for heir, owner := range earlier.directoryOwners { // the row of the owner names the directory
 		isNeeded[owner] = isNeeded[owner] || earlier.IsDeclared(heir) && !s.active.IsDeclared(ids[heir])
 	}
+	var keptRows []region.InstanceID
+	for service := range region.ServiceID(len(earlier.Services)) {
+		isRestored := func(id region.InstanceID) bool { return isNeeded[id] || earlier.IsDeclared(id) }
+		for _, id := range earlier.listRemovedInstances(service) {
+			if earlier.findLastDuplicate(earlier.Instances[id], isRestored) >= int(id) { // the lower duplicates determine the number of a directory
+				isNeeded[id], keptRows = true, append(keptRows, ids[id])
+			}
+		}
+	}
+	allocator := s.newRowAllocator(keptRows...)
 	for id, row := range earlier.Instances {
 		if ids[id] == noInstance && (!row.IsRemoved || isNeeded[region.InstanceID(id)]) {
 			ids[id] = allocator.allocateRow(mapping.services[row.Service], mapping.machines[row.Machine], row.Port)

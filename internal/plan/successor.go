@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/parallel"
@@ -23,8 +22,6 @@ type Successor struct {
 	hasProcess           func(region.InstanceID) bool            // takes a row of active
 	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
 	ambiguousPortChanges []Move
-	earlierPlans         iter.Seq[*Plan]                         // may be nil
-	earlierLaterRows     map[region.InstanceID]region.InstanceID // nil until a move needs it
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
@@ -33,7 +30,7 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
 		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter, BaseGeneration: active.BaseGeneration,
-		HandoverAfter: active.HandoverAfter,
+		HandoverAfter: active.HandoverAfter, hasLaterRows: true,
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
@@ -89,6 +86,7 @@ func (s *Successor) Build() (*Plan, error) {
 	}
 	s.assignDirectories()
 	s.assignLaterRows()
+	s.assignOrphanDirectoryCounts()
 	return p, nil
 }
 
