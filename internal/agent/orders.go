@@ -9,8 +9,8 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 )
 
-// takeStops returns the grants whose stop the ledger has newly ordered. An order is never withdrawn
-// and names one grant of this registration, so it needs no fresh view and cannot reach a later boot.
+// takeStops returns the grants whose stop the ledger has newly ordered. Only a handover withdraws an order,
+// which names one grant of this registration, so it needs no fresh view and cannot reach a later boot.
 func (c *Core) takeStops(now clock.Instant) (stops []region.Grant) {
 	if c.registration == 0 {
 		return c.takeReclaimedGrants()

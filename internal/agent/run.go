@@ -43,9 +43,10 @@ type process struct {
 	trust     *membership.TrustStore
 	store     *discovery.Store
 
-	mutex     sync.Mutex
-	states    []region.InstanceState // from the supervisor
-	hasStates link.Signal
+	mutex      sync.Mutex
+	states     []region.InstanceState // from the supervisor
+	stopOrders stopOrders
+	hasStates  link.Signal
 
 	gate    gateFiles
 	calls   *callDriver
@@ -173,7 +174,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 	config.Identity, config.Machine, config.MachineName, config.Address = p.identity, p.machine, machine.Name, machine.Address
 	config.Specs, config.BaseGeneration = p.replacements.addSpecs(p.buildSpecs(files)), files.Plan.BaseGeneration
 	config.Report, config.IsLaunchBlocked, config.RecordStart = p.queueState, p.isLaunchBlocked, p.recordStart
-	config.IsGateOpen = p.gate.isOpen.Load
+	config.IsGateOpen, config.GetStopStatus = p.gate.isOpen.Load, p.getStopStatus
 	return config
 }
 
@@ -286,6 +287,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			p.store.Attach(core.View())
 			runner.AdoptExternal(output.ExternalGrants)
 		}
+		p.publishStopOrders(core)
 		for _, grant := range output.Stops {
 			runner.Stop(grant)
 		}

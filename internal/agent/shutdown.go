@@ -24,6 +24,7 @@ func StopInstances(ctx context.Context, config Config) error {
 	case damage == nil:
 		p.setActiveFiles(files)
 		runnerConfig = p.buildRunnerConfig(files)
+		runnerConfig.GetStopStatus = nil // it needs a ledger
 	case runnerConfig.RestoreMachine() != nil && p == nil:
 		return damage
 	default:

@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
 )
@@ -107,6 +108,26 @@ func (s *State) applyHandover(control *Control) {
 	s.restoreMinReadies(s.index + 1)
 	s.setStandby(true)
 	s.hasHandedOver = s.HasRules(Version3)
+	if s.HasRules(Version3) {
+		s.withdrawExternalStops()
+	}
+}
+
+// withdrawExternalStops keeps a failing stop_command from reaching the process that the normal scheduler starts next.
+// An instance that is removed, or must not run beside its replacement, still has to end.
+func (s *State) withdrawExternalStops() {
+	for machine := range region.MachineID(len(s.machines)) {
+		for _, stop := range s.ListStops(machine) {
+			id := stop.Instance
+			if !s.plan.IsDeclared(id) {
+				continue
+			}
+			if service := s.plan.GetService(id); service.Type == manifest.TypeExternal && (service.Replace == manifest.ReplaceAlways || len(s.ListReplacementsOf(id)) == 0) {
+				s.setHold(id, s.instances[id].Hold&^HoldStopping)
+				s.changes.Assignments = append(s.changes.Assignments, machine)
+			}
+		}
+	}
 }
 
 // showsEarlierHandover stands in for hasHandedOver in a ledger that has not recorded it.

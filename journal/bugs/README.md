@@ -213,3 +213,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [One process without a port counted as two ready instances](gated-87-exec-probe-counts-twice.md)
 - [A restart of the ledger after a partial outage ended controls](ledger-86-node-restart-after-partial-outage.md)
 - [A stop order stayed on the row of a former port](plans-88-order-outlasts-its-former-row.md)
+- [A move started in the directory of a sibling whose row was reused](reading-move-into-orphan-directory.md)
+- [A replacement of fef1084 lost its directory after the upgrade](reading-legacy-replacement-directory.md)
+- [A final save in a forked child had half of stop_timeout](reading-final-save-has-half-the-timeout.md)
+- [The stop_command of an external instance was repeated after a handover](reading-external-stop-outlasts-handover.md)
+- [A slow execve completed while the agent and its state holder were dead](reading-execve-outlasts-agent-and-holder.md)

@@ -74,6 +74,7 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 	}
 
 	s.deleteReclaimedStates(states)
+	s.assignLegacyDirectories(states, marked)
 	var attempts []*attempt
 	notifications := map[region.InstanceID]notifyState{}
 	for _, notification := range greeting.Notifications {
@@ -83,9 +84,6 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 		state := states[instance]
 		if state.spec == nil && state.record.Phase.IsOpen() {
 			state.spec = s.readSettings(state.record)
-		}
-		if instance.IsReplacement() && state.record.DirectoryName == "" {
-			state.record.DirectoryName = s.findLegacyDirectory(state, states, marked[s.buildMarker(state.record.getGrant())])
 		}
 		a := s.restoreAttempt(state)
 		a.applyNotification(state.record.Notification)
@@ -154,6 +152,9 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	}
 	if !hasSavedSpec {
 		a.discardLaterSettings()
+	}
+	if r.KillAt != 0 && !r.IsKillPostponed {
+		a.tree.stopBeganAt = r.KillAt.Add(-a.spec.StopTimeout)
 	}
 	isOneshot := a.spec.Type == manifest.TypeOneshot
 	switch {

@@ -320,9 +320,9 @@ func (a *attempt) stop(ctx context.Context) error {
 	return terminate()
 }
 
-// runStopCommand repeats stop_command until it succeeds, the caller has ended or ctx ends. A shutdown, which must end, runs it once.
+// runStopCommand repeats stop_command until it succeeds, the caller or the order has ended, or ctx ends. A shutdown, which must end, runs it once.
 func (a *attempt) runStopCommand(ctx context.Context) error {
-	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay); {
+	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay) && (delay == 0 && a.tree.stopBeganAt == 0 || a.confirmStopOrder(ctx)); {
 		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
 		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
 		err := a.runLoggedCommand(commandContext, a.getStopCommand())

@@ -154,13 +154,64 @@ func isBeforeExec(pid int) bool {
 	return err == nil && stat.State != "Z" && stat.Flags&forkedFlag != 0
 }
 
+// startBlockedAgent returns an agent process once its execve waits for lease.
+func startBlockedAgent(t *testing.T, m *testMachine, lease *os.File) *exec.Cmd {
+	encoded, err := json.Marshal(testAgentSettings{m.settings.Identity, m.settings.Directory, 1, m.settings.Specs})
+	requireSuccess(t, err)
+	agent := exec.CommandContext(t.Context(), getTestExecutable(t), "agent", string(encoded))
+	requireSuccess(t, agent.Start())
+	waitUntil(t, "the execve", func() bool { return isExecWaiting(lease) })
+	return agent
+}
+
+// pauseWithoutHolder returns a function that reports whether a child of the paused agent has yet to execute.
+func pauseWithoutHolder(t *testing.T, m *testMachine, agent *exec.Cmd) (hasBlockedChild func() bool) {
+	requireSuccess(t, agent.Process.Signal(unix.SIGSTOP))
+	pids := appendDescendants([]int{agent.Process.Pid})
+	requireSuccess(t, killHolders(hashIdentity(m.settings.Identity)))
+	return func() bool { return slices.ContainsFunc(pids, isBeforeExec) }
+}
+
+// P1
+func TestSlowExecEndsWithoutAgentAndHolder(t *testing.T) {
+	runSlowExecTest(t, func(t *testing.T, m *testMachine, lease *os.File) {
+		agent := startBlockedAgent(t, m, lease)
+		hasBlockedChild := pauseWithoutHolder(t, m, agent)
+		_, _ = agent.Process.Kill(), agent.Wait()
+		for start := time.Now(); hasBlockedChild(); time.Sleep(10 * time.Millisecond) {
+			if time.Since(start) > 10*time.Second {
+				t.Fatal("the execve is still in progress 10 s after the death of the agent")
+			}
+		}
+		m.reopen()
+	})
+}
+
+// This is an expected failure: without a state holder, nothing ends an execve while its agent is alive and paused.
+func TestKnownSlowExecOutlastsAPauseWithoutHolder(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(t)
+	m.reopen()
+	program, lease := createLeasedProgram(t, "echo >ready")
+	c := command{path: program, arguments: []string{program}, directory: filepath.Dir(program)}
+	c.checkPreconditions = func() error {
+		if !isExecWaiting(lease) {
+			return nil
+		}
+		time.Sleep(2 * permitDuration)
+		lease.Close()
+		waitUntil(t, "the command; if the bug is fixed, invert this test", func() bool { return unix.Access(filepath.Join(c.directory, "ready"), unix.F_OK) == nil })
+		return errLaunchBlocked
+	}
+	child, err := children.start(t.Context(), c, m.buildMarker(firstGrant), os.Stderr)
+	requireSuccess(t, err)
+	<-child.exited
+	(&processTree{main: child, isChild: true}).release()
+}
+
 func TestGrantIsReturnedIfTheAgentIsKilledBeforeItsCommandRuns(t *testing.T) {
 	runSlowExecTest(t, func(t *testing.T, m *testMachine, lease *os.File) {
-		encoded, err := json.Marshal(testAgentSettings{m.settings.Identity, m.settings.Directory, 1, m.settings.Specs})
-		requireSuccess(t, err)
-		agent := exec.Command(getTestExecutable(t), "agent", string(encoded))
-		requireSuccess(t, agent.Start())
-		waitUntil(t, "the execve", func() bool { return isExecWaiting(lease) })
+		agent := startBlockedAgent(t, m, lease)
 		_, _ = agent.Process.Kill(), agent.Wait()
 		state := m.reopen()[0]
 		if state.Phase != region.PhaseReturned {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,13 +96,7 @@ func TestReplacementKeepsItsLegacyDirectory(t *testing.T) {
 	for legacyName, isRunning := range map[string]bool{"db-0-replacement-3": true, "db-0-replacement-0": false} {
 		m := newTestMachine(t)
 		m.reopen()
-		grant := m.addReplacement(0, newShellSpec(readyDaemonScript))
-		r := m.newRecord(grant, region.PhaseStarting)
-		r.DirectoryName = legacyName
-		legacy := m.newAttempt(r)
-		legacy.record.DirectoryName = ""
-		m.launchAttempt(legacy)
-		m.waitForLastPhase(grant, region.PhaseRunning)
+		grant := m.launchLegacyReplacement(0, 1, legacyName)
 		if isRunning {
 			m.reopen()
 			m.expectDirectory(grant, legacyName)
@@ -115,6 +110,43 @@ func TestReplacementKeepsItsLegacyDirectory(t *testing.T) {
 		m.expectDirectory(grant, legacyName)
 		if _, err := os.Stat(filepath.Dir(m.findLogPath(grant.Instance))); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// launchLegacyReplacement saves no name of the directory, as fef1084 did.
+func (m *testMachine) launchLegacyReplacement(original region.InstanceID, generation region.Generation, directoryName string) region.Grant {
+	grant := m.addReplacement(original, newShellSpec("echo $LUMEN_INDEX >>users; "+readyDaemonScript))
+	grant.Generation = generation
+	r := m.newRecord(grant, region.PhaseStarting)
+	r.DirectoryName = directoryName
+	legacy := m.newAttempt(r)
+	legacy.record.DirectoryName = ""
+	m.launchAttempt(legacy)
+	m.waitForLastPhase(grant, region.PhaseRunning)
+	_ = os.Remove(filepath.Join(m.getInstancesDirectory(), m.buildPaths(grant.Instance).directoryName)) // it made no link either
+	return grant
+}
+
+func TestLegacyDirectoriesReturnToTheirReplacements(t *testing.T) {
+	t.Parallel()
+	for _, bootIDs := range [][]region.BootID{{"boot-1"}, {"boot-1", "boot-2"}, {"boot-2"}} {
+		m := newTestMachine(t)
+		m.reopen()
+		grants := []region.Grant{m.launchLegacyReplacement(0, 2, "db-0-replacement-0"), m.launchLegacyReplacement(1, 1, "db-0-replacement-1")}
+		for _, grant := range grants {
+			m.Stop(grant)
+			m.waitForLastPhase(grant, region.PhaseExited)
+		}
+		for _, m.settings.BootID = range bootIDs {
+			m.reopen()
+		}
+		for _, grant := range slices.Backward(grants) {
+			spec := newShellSpec(`[ "$(cat users)" = $LUMEN_INDEX ] && : >checked && exec sleep 1000`)
+			spec.Probe.Command, grant.Generation = []string{"test", "-e", "checked"}, 3
+			m.addReplacement(grant.Instance.Original(), spec)
+			m.Launch(grant)
+			m.waitForLastPhase(grant, region.PhaseRunning)
 		}
 	}
 }

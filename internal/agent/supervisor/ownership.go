@@ -17,6 +17,7 @@ const searchPermissions = 0o011
 // prepareDataDirectory creates the data directory. If the instance has its own user, it gives the
 // directory to that user, and opens the path to it.
 func (a *attempt) prepareDataDirectory() error {
+	a.supervisor.linkLegacyDirectory(&a.spec, a.paths.directoryName)
 	owner, err := a.getAccount()
 	err = errors.Join(err, os.MkdirAll(a.paths.dataDirectory, directoryMode))
 	if err != nil || owner.credential == nil {

@@ -34,7 +34,7 @@ func nameOwnDirectories(specs map[region.InstanceID]Spec) map[region.InstanceID]
 	for _, instance := range slices.Sorted(maps.Keys(specs)) {
 		spec := specs[instance]
 		if instance.IsReplacement() {
-			names[instance] = fmt.Sprintf("%s-r%d", strings.ToLower(spec.ServiceName), spec.Index)
+			names[instance] = spec.formatReplacementDirectory()
 			continue
 		}
 		prefix := spec.formatDirectoryPrefix()
@@ -42,6 +42,10 @@ func nameOwnDirectories(specs map[region.InstanceID]Spec) map[region.InstanceID]
 		occurrences[prefix]++
 	}
 	return names
+}
+
+func (s *Spec) formatReplacementDirectory() string {
+	return fmt.Sprintf("%s-r%d", strings.ToLower(s.ServiceName), s.Index)
 }
 
 func (s *Spec) formatDirectoryPrefix() string {

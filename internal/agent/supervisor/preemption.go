@@ -48,6 +48,15 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 			a.saveRecord()
 		}
 	}
+	a.tree.postponeKill = func() bool {
+		if a.record.IsKillPostponed {
+			return false
+		}
+		killAt = clock.Now().Add(a.spec.StopTimeout / 2)
+		a.record.CleanupKillAt, a.record.IsKillPostponed = killAt, true
+		a.saveRecord()
+		return true
+	}
 	if killAt == clock.Never {
 		untilStopOrder, cancel := context.WithCancel(ctx)
 		defer cancel()

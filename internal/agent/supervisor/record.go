@@ -61,6 +61,8 @@ type record struct {
 	// IsProbeUnverified means that the probe may be of a later plan than the process, and has never succeeded. Its failures prove nothing.
 	IsProbeUnverified bool `json:"is_probe_unverified,omitempty"`
 
+	// IsKillPostponed means that CleanupKillAt includes the time for late workers.
+	IsKillPostponed bool `json:"is_kill_postponed,omitempty"`
 	// IsStopTemporary means that no stop order has set KillAt, so the instance is to start again.
 	IsStopTemporary bool `json:"is_stop_temporary,omitempty"`
 
@@ -159,7 +161,7 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	if err != nil {
 		s.config.Logger.Warn("cannot read the state directory", "error", errors.Join(creationError, err))
 	}
-	records := map[region.InstanceID]record{}
+	records, formerStates := map[region.InstanceID]record{}, map[region.InstanceID]savedState{}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != recordSuffix {
 			continue
@@ -172,10 +174,14 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 		} else if err != nil {
 			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		} else if r.BootID != s.config.BootID {
-			s.buildPaths(r.Instance).removeStateFiles()
+			formerStates[r.Instance] = savedState{record: r}
 		} else if r.Identity == s.identity {
 			records[r.Instance] = r
 		}
+	}
+	s.assignLegacyDirectories(formerStates, nil) // the upgrade may have taken effect with this boot
+	for instance := range formerStates {
+		s.buildPaths(instance).removeStateFiles()
 	}
 	return records, nil
 }

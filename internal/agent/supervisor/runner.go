@@ -51,6 +51,8 @@ type Config struct {
 	IsLaunchBlocked func(region.Grant) bool
 	// IsGateOpen, if set, reports whether the normal scheduler may have restarted an external instance.
 	IsGateOpen func() bool
+	// GetStopStatus, if set, is called before an external instance's stop_command is repeated.
+	GetStopStatus func(region.Grant) StopStatus
 	// RecordStart, if set, is called between the first of those calls and the execve.
 	RecordStart func(region.Grant)
 	Logger      *slog.Logger

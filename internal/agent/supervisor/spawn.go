@@ -59,7 +59,15 @@ func (h launchHooks) runPreconditionCheck() error {
 // start runs c with the marker m, as the leader of a new session. It blocks no other goroutine, and
 // returns soon after ctx ends. After an error the command has not run, and never will.
 func (t *childTable) start(ctx context.Context, c command, m marker, output *os.File) (*process, error) {
-	child, control, err := t.forkChild(c, output)
+	var parentPipe *os.File
+	if c.checkPreconditions != nil && c.wrappedPath == "" {
+		var err error
+		if parentPipe, err = openParentPipe(); err != nil {
+			return nil, err
+		}
+		defer func() { go closeParentPipe(parentPipe) }()
+	}
+	child, control, err := t.forkChild(c, output, parentPipe)
 	if err != nil {
 		return nil, fmt.Errorf("fork: %w", err)
 	}
@@ -110,7 +118,7 @@ func hasChildExecuted(pid int) bool {
 }
 
 // forkChild returns the child, and the socket on which it waits for its first permit.
-func (t *childTable) forkChild(c command, output *os.File) (_ *process, control *os.File, err error) {
+func (t *childTable) forkChild(c command, output, parentPipe *os.File) (_ *process, control *os.File, err error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, nil, err
@@ -128,8 +136,8 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 			parentEnd.Close()
 		}
 	}()
-	var sources [controlDescriptor + 1]int
-	for target, file := range [len(sources)]*os.File{input, output, output, c.extraFile, childEnd} {
+	var sources [parentPipeDescriptor + 1]int
+	for target, file := range [len(sources)]*os.File{input, output, output, c.extraFile, childEnd, parentPipe} {
 		sources[target] = -1
 		if file != nil {
 			if sources[target], err = unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, len(sources)); err != nil {

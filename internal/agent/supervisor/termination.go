@@ -13,9 +13,12 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
-// workerSearchInterval is the time between two searches for late workers, and the age at which a
-// process without an execve counts as one.
-const workerSearchInterval = 250 * time.Millisecond
+const (
+	// minWorkerAge is the age at which a process without an execve counts as a worker.
+	minWorkerAge = 250 * time.Millisecond
+	// killTimePollInterval is the time between two calls of getKillTime.
+	killTimePollInterval = 250 * time.Millisecond
+)
 
 // A termination ends one listing of a tree, and the processes that the listing has missed.
 type termination struct {
@@ -28,14 +31,10 @@ type termination struct {
 // stopMembers calls getKillTime repeatedly, since an instance may extend that time.
 func (t *processTree) stopMembers(ctx context.Context, members []member, getKillTime func() clock.Instant) {
 	stop := termination{tree: t, isListed: map[int]bool{}}
-	stop.addMembers(members)
-	for startTime := clock.Now(); getKillTime() > clock.Now(); {
-		// A late worker looks the same as a child that saves its parent's data, which therefore has the first half of the time.
-		if clock.Now().Sub(startTime) >= getKillTime().Sub(clock.Now()) {
-			stop.addProcesses(stop.listLateWorkers())
-		}
+	stop.addMembers(t.omitLateForks(members))
+	for getKillTime() > clock.Now() || stop.addLateWorkers() {
 		stop.requestExits()
-		waitContext, cancel := context.WithTimeout(ctx, min(workerSearchInterval, getKillTime().Sub(clock.Now())))
+		waitContext, cancel := context.WithTimeout(ctx, min(killTimePollInterval, getKillTime().Sub(clock.Now())))
 		stop.members = awaitMembers(waitContext, stop.members)
 		cancel()
 		if ctx.Err() != nil || len(stop.members) == 0 {
@@ -45,6 +44,30 @@ func (t *processTree) stopMembers(ctx context.Context, members []member, getKill
 	awaitMembers(ctx, slices.DeleteFunc(stop.members, func(m member) bool { return !m.sendSignals(unix.SIGKILL) })) // the next listing has the others
 }
 
+func (t *processTree) precedesResumedStop(m member) bool {
+	return convertStartTicks(m.startTicks) <= t.stopBeganAt
+}
+
+// omitLateForks leaves out what was forked during the stop that an earlier agent began, unless nothing else remains.
+func (t *processTree) omitLateForks(members []member) []member {
+	earlier := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !t.precedesResumedStop(m) })
+	if len(earlier) == 0 {
+		return members
+	}
+	return earlier
+}
+
+// addLateWorkers is called when SIGKILL is due, and reports whether that has been postponed for them. A late worker
+// looks the same as a child that saves its parent's data, so neither is signaled before.
+func (t *termination) addLateWorkers() bool {
+	if t.tree.postponeKill == nil {
+		return false
+	}
+	formerCount := len(t.members)
+	t.addProcesses(t.listLateWorkers())
+	return len(t.members) > formerCount && t.tree.postponeKill()
+}
+
 // requestExits lists the children of each process directly before its signal. A later child may be a command of the signal's handler.
 func (t *termination) requestExits() {
 	for ; len(t.unsignaled) > 0; t.unsignaled = t.unsignaled[1:] {
@@ -52,7 +75,9 @@ func (t *termination) requestExits() {
 		if !t.unsignaled[0].sendSignals(unix.SIGTERM, unix.SIGCONT) { // a stopped process cannot handle SIGTERM
 			return
 		}
-		t.addProcesses(childPIDs)
+		if !t.tree.precedesResumedStop(t.unsignaled[0]) {
+			t.addProcesses(childPIDs)
+		}
 	}
 }
 
@@ -81,7 +106,7 @@ func (t *termination) listLateWorkers() []int {
 // handles its own signal, and then wait for it. The commands and subshells of a signal handler are not workers.
 func isWorker(pid int) bool {
 	stat, err := readStat(pid)
-	if err != nil || stat.Flags&forkedFlag == 0 || clock.Now().Sub(convertStartTicks(stat.Starttime)) < workerSearchInterval {
+	if err != nil || stat.Flags&forkedFlag == 0 || clock.Now().Sub(convertStartTicks(stat.Starttime)) < minWorkerAge {
 		return false
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // procfs omits the signal masks

@@ -17,6 +17,10 @@ type processTree struct {
 	main      *process // nil if it exited before adoption, or after release
 	isChild   bool     // started by this agent process, and not adopted
 	exitError error    // after the release of a child: nil for exit status 0
+
+	stopBeganAt clock.Instant // set if an earlier agent began the stop
+	// postponeKill, if set, gives late workers time to exit. It returns false if it has done so before.
+	postponeKill func() bool
 }
 
 // contains reports whether pid belongs to the tree. The session identifies a process whose limits

@@ -1,0 +1,34 @@
+package supervisor
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+func TestForkedChildHasTheWholeStopTimeout(t *testing.T) {
+	t.Parallel()
+	for name, restartsAgent := range map[string]bool{"one agent": false, "agent restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec := newShellSpec(`save() { trap ': >signaled; exit' TERM; echo >saving; while :; do sleep 0.05; done; }
+trap 'trap : TERM; save & until wait; do :; done; exit' TERM; sleep 0.05; echo >started; while :; do sleep 0.05; done`)
+			spec.StopTimeout = 4 * time.Second
+			m := launchOne(t, spec)
+			m.readFile("started")
+			stopTime := time.Now()
+			m.Stop(firstGrant)
+			if m.readFile("saving"); restartsAgent {
+				m.reopen()
+			}
+			m.expectPhases(region.PhaseExited)
+			if elapsed := time.Since(stopTime); elapsed < spec.StopTimeout {
+				t.Errorf("the child was signaled after %v, expected the stop_timeout of %v", elapsed, spec.StopTimeout)
+			}
+			_, err := os.Stat(m.getDataPath("signaled"))
+			requireSuccess(t, err)
+		})
+	}
+}
