@@ -218,3 +218,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A final save in a forked child had half of stop_timeout](reading-final-save-has-half-the-timeout.md)
 - [The stop_command of an external instance was repeated after a handover](reading-external-stop-outlasts-handover.md)
 - [A slow execve completed while the agent and its state holder were dead](reading-execve-outlasts-agent-and-holder.md)
+- [An agent restart during a stop killed the final save](agent-36-restart-interrupts-final-save.md)
+- [A daemon that hidepid hides ran twice](agent-34-hidden-daemon-runs-twice.md)

@@ -153,9 +153,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	if !hasSavedSpec {
 		a.discardLaterSettings()
 	}
-	if r.KillAt != 0 && !r.IsKillPostponed {
-		a.tree.stopBeganAt = r.KillAt.Add(-a.spec.StopTimeout)
-	}
+	a.isStopAdopted = r.KillAt != 0
 	isOneshot := a.spec.Type == manifest.TypeOneshot
 	switch {
 	case isOneshot && a.spec.StartTimeout > 0: // it still runs, so it was never ready
@@ -191,7 +189,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 // has not executed either, and passes for the main process if the record of the launch is lost.
 func (a *attempt) isBlockedBeforeExec() bool {
 	pid := a.record.PID
-	return !hasExecuted(pid) && (a.record.Phase == region.PhaseStarting || readMainPID(pid) == pid || hasOwnExecutable(pid))
+	return !hasExecuted(pid) && !isHidden(pid) && (a.record.Phase == region.PhaseStarting || readMainPID(pid) == pid || hasOwnExecutable(pid))
 }
 
 func hasOwnExecutable(pid int) bool {
@@ -213,6 +211,9 @@ func (a *attempt) canSupervise() bool {
 // isRecordedProcess detects a reused PID. It does not require the marker, which a process can reset.
 func (a *attempt) isRecordedProcess(pid int) (bool, error) {
 	stat, err := readStat(pid)
+	if err != nil && isHidden(pid) {
+		return isHiddenMainProcess(pid, a.tree.marker), nil
+	}
 	if err != nil || stat.Starttime != a.record.StartTicks || stat.Session != pid && !a.gated.isTracked {
 		return false, err
 	}

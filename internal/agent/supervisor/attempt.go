@@ -68,6 +68,7 @@ type attempt struct {
 	probeSource         *attempt      // see getProbeSource
 	isDeadlineTentative bool          // see noteInterruptedProbe
 	permitExpiry        clock.Instant // as in heldGrant
+	isStopAdopted       bool          // an earlier agent began the stop
 	hasNotRun           bool          // an earlier agent left the launch unfinished
 }
 
@@ -322,7 +323,7 @@ func (a *attempt) stop(ctx context.Context) error {
 
 // runStopCommand repeats stop_command until it succeeds, the caller or the order has ended, or ctx ends. A shutdown, which must end, runs it once.
 func (a *attempt) runStopCommand(ctx context.Context) error {
-	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay) && (delay == 0 && a.tree.stopBeganAt == 0 || a.confirmStopOrder(ctx)); {
+	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay) && (delay == 0 && !a.isStopAdopted || a.confirmStopOrder(ctx)); {
 		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
 		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
 		err := a.runLoggedCommand(commandContext, a.getStopCommand())

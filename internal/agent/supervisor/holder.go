@@ -168,7 +168,7 @@ func (h *stateHolder) watchPermit(held heldGrant) {
 	}
 	if held.PermitExpiry != 0 {
 		h.permitTimers[instance] = time.AfterFunc(held.PermitExpiry.Sub(clock.Now()), func() {
-			if main := (member{held.Senders.MainPID, held.Senders.StartTicks}); !hasExecuted(main.pid) {
+			if main := (member{pid: held.Senders.MainPID, startTicks: held.Senders.StartTicks}); !hasExecuted(main.pid) {
 				main.sendSignals(unix.SIGKILL)
 			}
 		})

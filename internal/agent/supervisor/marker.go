@@ -104,7 +104,7 @@ func selectMarker(locks, residentSet, realTime unix.Rlimit) marker {
 // The procfs package omits hard limits.
 func readMarkerOfOtherUser(pid int) (marker, error) {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid))
-	if isDenied(err) { // /proc is mounted with hidepid
+	if isDenied(err) || err != nil && isHidden(pid) { // /proc is mounted with hidepid
 		return marker{}, nil
 	}
 	table := strings.ReplaceAll(string(content), "unlimited", fmt.Sprint(uint64(unix.RLIM_INFINITY)))

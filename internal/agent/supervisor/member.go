@@ -11,7 +11,8 @@ import (
 // A member identifies a process without a descriptor, since an instance may have more processes than the agent has descriptors.
 type member struct {
 	pid        int
-	startTicks uint64
+	startTicks uint64 // 0 if it was hidden
+	traits     processTraits
 }
 
 // identifyMembers returns those of pids that are alive and pass verify.
@@ -20,7 +21,7 @@ func identifyMembers(pids []int, verify func(pid int) (bool, error)) (members []
 		m := member{pid: pid}
 		p, err := openProcess(pid, func(pid int) (bool, error) {
 			stat, err := readStat(pid)
-			if m.startTicks = stat.Starttime; err != nil {
+			if m.startTicks, m.traits = stat.Starttime, readTraits(pid); err != nil && !isHidden(pid) {
 				return false, err
 			}
 			return verify(pid)
@@ -40,6 +41,9 @@ func identifyMembers(pids []int, verify func(pid int) (bool, error)) (members []
 func (m member) open() (*process, error) {
 	return openProcess(m.pid, func(pid int) (bool, error) {
 		stat, err := readStat(pid)
+		if m.startTicks == 0 || err != nil && isHidden(pid) {
+			return readTraits(pid) == m.traits, nil
+		}
 		return stat.Starttime == m.startTicks, err
 	})
 }

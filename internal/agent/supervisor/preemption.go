@@ -48,6 +48,14 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 			a.saveRecord()
 		}
 	}
+	a.tree.saveSignalTime = func(signaledAt clock.Instant) {
+		a.record.SignaledAt = signaledAt
+		a.saveRecord()
+	}
+	terminate := func(ctx context.Context) error {
+		a.tree.signaledAt = a.record.SignaledAt
+		return a.tree.terminate(ctx, getKillTime, a.logger, onSurvivors)
+	}
 	a.tree.postponeKill = func() bool {
 		if a.record.IsKillPostponed {
 			return false
@@ -67,10 +75,10 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 			case <-untilStopOrder.Done():
 			}
 		}()
-		if err := a.tree.terminate(untilStopOrder, getKillTime, a.logger, onSurvivors); err == nil || ctx.Err() != nil {
+		if err := terminate(untilStopOrder); err == nil || ctx.Err() != nil {
 			return err
 		}
 		killAt = clock.Now().Add(a.spec.StopTimeout)
 	}
-	return a.tree.terminate(ctx, getKillTime, a.logger, onSurvivors)
+	return terminate(ctx)
 }

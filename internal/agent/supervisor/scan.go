@@ -42,7 +42,7 @@ func scanMarkers() (map[marker][]int, error) {
 	var previous []int
 	// A process that vanished between the listing and the read may have forked, so list again.
 	for pass, isComplete := 0, false; !isComplete && pass < maxScanPasses; pass++ {
-		pids, err := listNumericEntries("/proc")
+		pids, err := listProcesses()
 		if err != nil {
 			return nil, err
 		}

@@ -31,7 +31,12 @@ type termination struct {
 // stopMembers calls getKillTime repeatedly, since an instance may extend that time.
 func (t *processTree) stopMembers(ctx context.Context, members []member, getKillTime func() clock.Instant) {
 	stop := termination{tree: t, isListed: map[int]bool{}}
-	stop.addMembers(t.omitLateForks(members))
+	if signaled := t.selectSignaled(members); len(signaled) > 0 { // a second SIGTERM may abort a final save
+		stop.addMembers(signaled)
+		stop.unsignaled = nil
+	} else {
+		stop.addMembers(members)
+	}
 	for getKillTime() > clock.Now() || stop.addLateWorkers() {
 		stop.requestExits()
 		waitContext, cancel := context.WithTimeout(ctx, min(killTimePollInterval, getKillTime().Sub(clock.Now())))
@@ -44,17 +49,9 @@ func (t *processTree) stopMembers(ctx context.Context, members []member, getKill
 	awaitMembers(ctx, slices.DeleteFunc(stop.members, func(m member) bool { return !m.sendSignals(unix.SIGKILL) })) // the next listing has the others
 }
 
-func (t *processTree) precedesResumedStop(m member) bool {
-	return convertStartTicks(m.startTicks) <= t.stopBeganAt
-}
-
-// omitLateForks leaves out what was forked during the stop that an earlier agent began, unless nothing else remains.
-func (t *processTree) omitLateForks(members []member) []member {
-	earlier := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !t.precedesResumedStop(m) })
-	if len(earlier) == 0 {
-		return members
-	}
-	return earlier
+// selectSignaled returns the members that an interrupted call of stopMembers has signaled, possibly in an earlier agent.
+func (t *processTree) selectSignaled(members []member) []member {
+	return slices.DeleteFunc(slices.Clone(members), func(m member) bool { return convertStartTicks(m.startTicks) > t.signaledAt })
 }
 
 // addLateWorkers is called when SIGKILL is due, and reports whether that has been postponed for them. A late worker
@@ -70,14 +67,19 @@ func (t *termination) addLateWorkers() bool {
 
 // requestExits lists the children of each process directly before its signal. A later child may be a command of the signal's handler.
 func (t *termination) requestExits() {
+	if len(t.unsignaled) == 0 {
+		return
+	}
+	startTime := clock.Now()
 	for ; len(t.unsignaled) > 0; t.unsignaled = t.unsignaled[1:] {
 		childPIDs, _ := listChildren(t.unsignaled[0].pid)             // what this misses is listed after the parent's exit
 		if !t.unsignaled[0].sendSignals(unix.SIGTERM, unix.SIGCONT) { // a stopped process cannot handle SIGTERM
 			return
 		}
-		if !t.tree.precedesResumedStop(t.unsignaled[0]) {
-			t.addProcesses(childPIDs)
-		}
+		t.addProcesses(childPIDs)
+	}
+	if t.tree.saveSignalTime != nil {
+		t.tree.saveSignalTime(startTime)
 	}
 }
 

@@ -32,3 +32,18 @@ trap 'trap : TERM; save & until wait; do :; done; exit' TERM; sleep 0.05; echo >
 		})
 	}
 }
+
+func TestResumedStopRepeatsNoSignal(t *testing.T) {
+	t.Parallel()
+	m := launchOne(t, newShellSpec(`save() { trap 'echo signaled >>result' TERM; sh -c 'echo >saving; sleep 2'; echo $? >>result; exit; }
+trap save TERM; sleep 0.05; echo >started; while :; do sleep 0.05; done`))
+	m.readFile("started")
+	m.Stop(firstGrant)
+	m.readFile("saving")
+	if state := m.reopen()[0]; state.Phase.IsOpen() {
+		m.expectPhases(region.PhaseExited)
+	}
+	if result := m.readFile("result"); result != "0" {
+		t.Errorf("result of the save = %q, expected exit status 0 and no second signal", result)
+	}
+}

@@ -18,7 +18,8 @@ type processTree struct {
 	isChild   bool     // started by this agent process, and not adopted
 	exitError error    // after the release of a child: nil for exit status 0
 
-	stopBeganAt clock.Instant // set if an earlier agent began the stop
+	signaledAt     clock.Instant       // of the SIGTERM of a stop that is being resumed
+	saveSignalTime func(clock.Instant) // may be nil
 	// postponeKill, if set, gives late workers time to exit. It returns false if it has done so before.
 	postponeKill func() bool
 }
@@ -95,6 +96,7 @@ func (t *processTree) terminate(ctx context.Context, getKillTime func() clock.In
 		if len(members) > 0 {
 			onSurvivors()
 			t.stopMembers(ctx, members, getKillTime)
+			t.signaledAt = 0
 		}
 		exitedPIDs = pids
 	}
