@@ -224,3 +224,17 @@ func TestRowThatAMovedInstanceLeftIsNotReused(t *testing.T) {
 	h.moveInstance(1, "m1:5")
 	h.expectDirectories("m3-5-0 m1-5-1 m0-5-0")
 }
+
+func TestRecoveredPlanWithAnotherDirectoryIsRefused(t *testing.T) {
+	lost := planHistory{t: t}
+	lost.applyManifests("m1:5", "m1:5 m1:6", "m1:6")
+	for version, isRefused := range []bool{true, false, false} {
+		recovered := buildSuccessor(t, lost.versions[version], func(s *plan.Successor) {
+			s.ReclaimRows(^region.Generation(0), func(region.InstanceID) bool { return false }) // of the last epoch
+			s.Declare(lost.compileManifest("m1:6"), true)
+		})
+		if err := recovered.CheckDescent(lost.getActive(), 1); (err != nil) != isRefused {
+			t.Errorf("CheckDescent after a recovery from version %d = %v, expected a refusal: %t", version+1, err, isRefused)
+		}
+	}
+}

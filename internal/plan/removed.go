@@ -38,7 +38,7 @@ func (p *Plan) IsRevoked(machine region.MachineID) bool {
 	return int(machine) < len(p.Machines) && p.Machines[machine].IsRevoked
 }
 
-// CheckDescent fails if the plan gives another meaning to an ID that earlier has on machine, other than by
+// CheckDescent fails if the plan gives another meaning or data directory to an ID that earlier has on machine, other than by
 // reclaiming a row. Only a recovery from an outdated plan can cause that.
 func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 	for _, id := range earlier.ListHostedInstances(machine) {
@@ -46,6 +46,11 @@ func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 		mayBeReclaimed := int(service) < len(p.Services) && p.Services[service].ReclaimedCount > earlier.Services[service].ReclaimedCount
 		if !mayBeReclaimed && !p.HasSameInstance(earlier, id) {
 			return fmt.Errorf("plan %s does not descend from plan %s: it lacks %s", p.Revision, earlier.Revision, earlier.FormatInstance(id))
+		}
+		staysDeclared := p.HasSameInstance(earlier, id) && !earlier.GetInstance(id).IsRemoved && !p.GetInstance(id).IsRemoved
+		if staysDeclared && p.IsOfLaterEpoch(earlier) && p.GetDirectoryOwner(id) != earlier.GetDirectoryOwner(id) {
+			return fmt.Errorf("plan %s does not descend from plan %s: it gives %s the data directory of port %d instead of that of port %d", p.Revision, earlier.Revision,
+				earlier.FormatInstance(id), p.GetPlacement(p.GetDirectoryOwner(id)).Port, earlier.GetPlacement(earlier.GetDirectoryOwner(id)).Port)
 		}
 	}
 	return nil

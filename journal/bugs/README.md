@@ -220,3 +220,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A slow execve completed while the agent and its state holder were dead](reading-execve-outlasts-agent-and-holder.md)
 - [An agent restart during a stop killed the final save](agent-36-restart-interrupts-final-save.md)
 - [A daemon that hidepid hides ran twice](agent-34-hidden-daemon-runs-twice.md)
+- [After recover had lost plan versions, an instance got another's data directory](repair-93-recovered-plan-changes-directory.md)

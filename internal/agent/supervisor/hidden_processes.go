@@ -1,10 +1,7 @@
 package supervisor
 
 import (
-	"os"
-	"strconv"
-	"strings"
-
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -42,17 +39,27 @@ func listProcesses() (pids []int, _ error) {
 	if !isHidden(initPID) {
 		return listNumericEntries("/proc")
 	}
-	content, err := os.ReadFile("/proc/sys/kernel/pid_max")
-	pidLimit := 1 << 22 // PID_MAX_LIMIT, for a /proc with subset=pid
-	if err == nil {
-		if pidLimit, err = strconv.Atoi(strings.TrimSpace(string(content))); err != nil {
-			return nil, err
-		}
-	}
-	for pid := initPID + 1; pid < pidLimit; pid++ {
+	for pid, maxPID := initPID+1, findMaxPID(); pid <= maxPID; pid++ {
 		if canSignal(pid) {
 			pids = append(pids, pid)
 		}
 	}
 	return pids, nil
+}
+
+// findMaxPID saves millions of system calls until the PIDs have wrapped around, as in a cold start.
+func findMaxPID() int {
+	const kernelLimit = 1 << 22      // PID_MAX_LIMIT
+	proc, _ := procfs.NewDefaultFS() // the reads show a failure
+	stat, statErr := proc.Stat()
+	limits, limitErr := proc.SysctlInts("kernel.pid_max")
+	lastPIDs, lastErr := proc.SysctlInts("kernel.ns_last_pid")
+	switch {
+	case limitErr != nil: // /proc has subset=pid
+		return kernelLimit
+	case statErr != nil || lastErr != nil || int(stat.ProcessCreated) >= limits[0]/2: // failed forks take PIDs too
+		return limits[0]
+	default:
+		return lastPIDs[0]
+	}
 }
