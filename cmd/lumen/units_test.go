@@ -38,7 +38,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 		if err := os.WriteFile(path, []byte(strings.NewReplacer("/usr/bin/lumend", "/bin/true", "/usr/bin/lumen", "/bin/true", "/usr/share/lumen/await-directory", "/bin/true").Replace(unit)), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		arguments = append(arguments, path)
+		arguments = append(arguments, strings.Replace(path, "@.target", "@db.service.target", 1))
 	}
 	// An unknown key is only a warning.
 	if output, err := exec.CommandContext(t.Context(), "systemd-analyze", arguments...).CombinedOutput(); err != nil || strings.Contains(string(output), "lumen-") {

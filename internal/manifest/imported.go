@@ -16,6 +16,8 @@ type Import struct {
 	InputPaths []string
 	// Complete, if set, receives the services that the base file does not omit, before they are merged.
 	Complete func(kept []*ImportedService)
+	// Validate, if set, receives the merged manifest, and may refuse it.
+	Validate func(merged *Manifest) error
 	// Previous, if set, is what the active plan declares. An item that would fail the import is then set aside instead: it
 	// gets a note, and keeps what Previous has of it, if anything. Only its domains, machines and services are read.
 	Previous *Manifest

@@ -57,6 +57,11 @@ func Merge(imported *Import, basePath string) (*Manifest, error) {
 	if err := m.errors.Err(); err != nil {
 		return nil, err
 	}
+	if imported.Validate != nil {
+		if err := imported.Validate(&m.manifest); err != nil {
+			return nil, err
+		}
+	}
 	imported.InputPaths = append(imported.InputPaths, basePath, m.document.Get("machines_file").ParsePath(), m.document.Get("instances_file").ParsePath())
 	return new(m.manifest), nil
 }

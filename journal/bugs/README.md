@@ -221,3 +221,9 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent restart during a stop killed the final save](agent-36-restart-interrupts-final-save.md)
 - [A daemon that hidepid hides ran twice](agent-34-hidden-daemon-runs-twice.md)
 - [After recover had lost plan versions, an instance got another's data directory](repair-93-recovered-plan-changes-directory.md)
+- [The gate opened when a disk without a mount unit failed](reading-disk-without-mount-unit.md)
+- [The unit of an external dependency stopped before its dependents](package-73-external-unit-stops-first.md)
+- [A dependency stopped while a slow unit still used it](reading-slow-unit-at-shutdown.md)
+- [Two signals let a gated unit pass, and a stop of a waiting unit hung](reading-wait-killed-twice.md)
+- [A gated unit with RootDirectory= never started](package-12-root-directory.md)
+- [systemd held a unit whose soft edge Lumen had waived](gated-25-soft-order-is-never-waived.md)

@@ -3,5 +3,5 @@
 - **Found by:** a model testing the Debian package under systemd.
 - **Symptom:** A node or an agent never started in that boot, and the normal scheduler started during the recovery.
 - **Cause:** systemd evaluates a condition once, repeats no job whose mount has failed, and takes a skipped unit for a satisfied requirement.
-- **Fix:** `lumen-directory@.service` waits while a disk may provide the directory, and then starts the daemon. The gate follows it. A disk that has no mount unit and fails before `local-fs.target` is not noticed.
+- **Fix:** `lumen-directory@.service` waits while a disk may provide the directory, and then starts the daemon. The gate follows it.
 - **Test:** `TestShippedFilesKeepTheirSettings`; scripts `package/04` and `package/05`.

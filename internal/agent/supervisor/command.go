@@ -54,6 +54,14 @@ func (a *attempt) buildLumenVariables() map[string]string {
 	return variables
 }
 
+func newVariableExpander(variables map[string]string) *strings.Replacer {
+	var replacements []string
+	for name, value := range variables {
+		replacements = append(replacements, "${"+name+"}", value)
+	}
+	return strings.NewReplacer(replacements...)
+}
+
 // buildCommand expands ${LUMEN_*} in arguments, working_directory and the values of env, creates the
 // data directory and locates the executable. It passes each path to notePath before it accesses it.
 // An abandoned call outlives its caller, so it must not read a.record, and takes the LUMEN_* variables instead.
@@ -68,11 +76,7 @@ func (a *attempt) buildCommand(arguments []string, variables map[string]string, 
 	if err != nil {
 		return command{}, err
 	}
-	var replacements []string
-	for name, value := range variables {
-		replacements = append(replacements, "${"+name+"}", value)
-	}
-	expander := strings.NewReplacer(replacements...)
+	expander := newVariableExpander(variables)
 
 	environment := map[string]string{"PATH": defaultSearchPath}
 	maps.Copy(environment, owner.environment)

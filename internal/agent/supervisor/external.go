@@ -31,6 +31,7 @@ func (s *Supervisor) AdoptExternal(grants []region.Grant) {
 	}
 	s.hasAdopted = true
 	s.saveIdleExternals()
+	s.startStopBarriers()
 }
 
 // resumeExternal probes an adopted grant. Without a spec, the attempt only collects orders and rechecks for resumeDescribedExternals.

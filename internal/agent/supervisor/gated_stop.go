@@ -47,9 +47,10 @@ func (a *attempt) cancelAtRestart(ctx context.Context, timeout time.Duration) (c
 
 // isSystemdUnit reports whether the caller has the ID that lumen-wait.conf gives it.
 func (a *attempt) isSystemdUnit() bool {
-	if !strings.HasSuffix(a.gated.callerID, ".service") {
-		return false
-	}
+	return strings.HasSuffix(a.gated.callerID, ".service") && isSystemdRunning()
+}
+
+func isSystemdRunning() bool {
 	_, err := os.Stat("/run/systemd/system") // as sd_booted
 	return err == nil
 }

@@ -37,7 +37,8 @@ func (s *Supervisor) stopAttempts(ctx context.Context, attempts []*attempt, plan
 	return nil
 }
 
-// listRunningAttempts includes an attempt without a grant for each caller that started behind the open gate.
+// listRunningAttempts includes an attempt without a grant for each caller that started behind the open gate,
+// and a finished one for each external unit that may have.
 func (s *Supervisor) listRunningAttempts() (running []*attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -46,8 +47,15 @@ func (s *Supervisor) listRunningAttempts() (running []*attempt) {
 			running = append(running, a)
 		}
 	}
+	hasOpenGrant := func(id region.InstanceID) bool { return s.attempts[id] != nil && !s.attempts[id].isRestoredClosed }
+	for _, a := range s.listExternalUnitAttempts() {
+		if !hasOpenGrant(a.grant.Instance) {
+			a.finished.set()
+			running = append(running, a)
+		}
+	}
 	for id, caller := range s.observedCallers {
-		if granted := s.attempts[id]; granted != nil && !granted.isRestoredClosed {
+		if hasOpenGrant(id) {
 			continue
 		}
 		a := s.newAttempt(record{Instance: id, Caller: caller})
@@ -109,13 +117,19 @@ func (s *shutdownStep) stopInstances(ctx context.Context, barriers *stopBarriers
 		<-dependent.finished.done
 	}
 	var stopping []*attempt
+	var awaitedUnits []string
+	barriers.activeStepCount.Add(1)
 	for _, a := range s.attempts {
 		a.isShuttingDown.Store(true)
-		isAwaited := a.canStop() && (s.hasDependency || !a.spec.isExternal())
 		if a.spec.isExternal() {
-			barriers.releaseUnit(ctx, a, isAwaited)
+			units := a.listUnits()
+			barriers.releaseUnits(ctx, units, s.hasDependency && (a.canStop() || len(units) > 0))
+			if !s.hasDependency {
+				continue
+			}
+			awaitedUnits = append(awaitedUnits, units...)
 		}
-		if isAwaited {
+		if a.canStop() {
 			a.stopRequested.set()
 			stopping = append(stopping, a)
 		}
@@ -123,6 +137,11 @@ func (s *shutdownStep) stopInstances(ctx context.Context, barriers *stopBarriers
 	for _, a := range stopping {
 		<-a.finished.done
 	}
+	for _, a := range s.attempts {
+		barriers.releaseUnits(ctx, a.listEngineUnits(), false)
+	}
+	barriers.activeStepCount.Add(-1)
+	barriers.awaitStopJobs(ctx, awaitedUnits)
 }
 
 // getStopCommand replaces the stop_command of a gated unit during a shutdown. The command joins

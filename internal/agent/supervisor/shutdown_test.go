@@ -95,6 +95,9 @@ func TestShutdownReleasesBarriersInOrderAndNeverReordersUnit(t *testing.T) {
 	}
 	var commands []string
 	systemctl := func(_ context.Context, arguments ...string) ([]byte, error) {
+		if arguments[0] == "show" {
+			return nil, nil
+		}
 		commands = append(commands, strings.Join(arguments, " "))
 		return []byte(`1 lumen-stop-barrier@db.service.target stop waiting
 2 lumen-stop-barrier@api.service.target stop waiting

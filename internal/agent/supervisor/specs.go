@@ -45,6 +45,7 @@ func (s *Supervisor) SetSpecs(specs map[region.InstanceID]Spec) {
 	s.forgetReclaimed(former)
 	s.resumeDescribedExternals()
 	s.saveIdleExternals()
+	s.startStopBarriers()
 	observed := slices.Collect(maps.Keys(s.observations))
 	s.mutex.Unlock()
 	// An observed instance has no next attempt, so its new probe applies at once.

@@ -34,7 +34,8 @@ type Supervisor struct {
 	mutex        sync.Mutex
 	attempts     map[region.InstanceID]*attempt // the newest of each instance
 	observations map[region.InstanceID]*observation
-	hasAdopted   bool // AdoptExternal has been called
+	hasAdopted   bool            // AdoptExternal has been called
+	hasBarrier   map[string]bool // by unit; see startStopBarriers
 
 	observedCallers    map[region.InstanceID]CallerRecord // under mutex
 	matching           callerMatching                     // under mutex
@@ -71,6 +72,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		stateFiles:   newLatestQueue[savedState](),
 		launchSlots:  make(chan struct{}, launchSlotCount),
 		diagnoses:    map[region.InstanceID]Diagnosis{},
+		hasBarrier:   map[string]bool{},
 		rotatedBytes: map[string]int64{},
 
 		firstReadyTimes: map[region.Grant]clock.Instant{},

@@ -7,6 +7,8 @@ import (
 	"github.com/google/renameio/v2"
 )
 
+const hostRoot = "/proc/1/root"
+
 func getInvocationPath(directory string, request Request) string {
 	return filepath.Join(directory, "invocations", formatCallerKey(request))
 }
@@ -17,9 +19,18 @@ func IsInvocationReleased(directory string, request Request, invocation string) 
 	return err == nil && marked == invocation
 }
 
+// IsInvocationInterrupted reports whether the earlier calls of this start have ended without a release. It tries
+// to write a marker, because the lack of one proves nothing on a full or read-only file system.
+func IsInvocationInterrupted(directory string, request Request, invocation string) bool {
+	return !IsInvocationReleased(directory, request, invocation) && MarkInvocationReleased(directory, request, invocation+":interrupted") == nil
+}
+
 // MarkInvocationReleased spares later calls of the same start a second wait.
 func MarkInvocationReleased(directory string, request Request, invocation string) error {
 	path := getInvocationPath(directory, request)
+	if os.Mkdir(directory, 0o755) == nil {
+		_ = os.Chmod(directory, 0o755) // the unit's UMask= would exclude other callers
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -28,7 +39,6 @@ func MarkInvocationReleased(directory string, request Request, invocation string
 
 // FindHostDirectory returns DefaultDirectory, or for a privileged command of a unit with a private /run, its path through process 1.
 func FindHostDirectory() string {
-	const hostRoot = "/proc/1/root"
 	parent := filepath.Dir(DefaultDirectory)
 	own, ownErr := os.Stat(parent)
 	host, hostErr := os.Stat(hostRoot + parent)

@@ -20,6 +20,7 @@ import (
 func newWaitCommand() *cobra.Command {
 	var request wait.Request
 	var directory, invocation string
+	var restartsUnit bool
 	command := &cobra.Command{
 		Use:   "wait SERVICE --id ID [-- COMMAND...]",
 		Short: "Wait until an instance of a gated service may start",
@@ -41,6 +42,13 @@ func newWaitCommand() *cobra.Command {
 			if invocation != "" && !command.Flags().Changed("wait-directory") {
 				directory = wait.FindHostDirectory()
 			}
+			if restartsUnit && wait.IsInvocationInterrupted(directory, request, invocation) {
+				if err := wait.RestartUnit(command.Context(), request.ID); errors.Is(err, wait.ErrUnitStopping) {
+					return err
+				} else if err != nil {
+					command.PrintErrf("cannot restart %s, so this call waits in its place: %v\n", request.ID, err)
+				}
+			}
 			if !request.HasExited {
 				return runWait(command, directory, invocation, request, arguments[1:])
 			}
@@ -55,6 +63,7 @@ func newWaitCommand() *cobra.Command {
 	flags.TextVar(&request.Address, "address", netip.Addr{}, "IP `address` at which to probe the instance, if that is not the machine's")
 	flags.Uint16Var(&request.Port, "port", 0, "`port` of the instance, which must be that of the plan unless the plan has none")
 	flags.StringVar(&invocation, "invocation", "", "`name` of this start; once one call with it has returned, the others return at once")
+	flags.BoolVar(&restartsUnit, "restart-unit", false, "restart the systemd unit ID unless an earlier call with this --invocation has succeeded")
 	flags.BoolVar(&request.HasExited, "exited", false, "do not wait; tell the agent that the last start under this ID has ended, which closes its grant")
 	flags.StringVar(&directory, "wait-directory", wait.DefaultDirectory, "`directory` with the agent's socket")
 	_ = command.MarkFlagRequired("id") // the flag exists

@@ -81,7 +81,7 @@ func (p *commandPlanner) completeGatedServices(kept []*manifest.ImportedService,
 		if directory := "/etc/systemd/system/" + string(loaded.name) + ".d"; !loaded.callsWait() {
 			p.AddNotef(loaded.position, "%s does not wait for a grant yet; link the drop-in: mkdir -p '%s' && ln -sf %s '%[2]s/zz-lumen-wait.conf'", loaded.name, directory, waitDropIn)
 		}
-		p.noteObstaclesToWait(loaded)
+		p.noteStartTimeout(loaded)
 		for _, edge := range service.DependsOn {
 			if edge.Soft {
 				p.AddNotef(edge.Position, "systemd holds %s for as long as %s waits, whatever soft_timeout is; remove that order from the units, and declare the soft edge in the base file",
@@ -91,13 +91,7 @@ func (p *commandPlanner) completeGatedServices(kept []*manifest.ImportedService,
 	}
 }
 
-// noteObstaclesToWait names the settings of a unit that the drop-in cannot lift.
-func (p *commandPlanner) noteObstaclesToWait(loaded *loadedUnit) {
-	for _, name := range []string{"RootDirectory", "RootImage"} {
-		if value, _ := loaded.getSetting("Service", name); value != "" {
-			p.AddNotef(loaded.position, "%s cannot run lumend behind %s=, unless it has BindReadOnlyPaths=/usr/bin/lumend and BindPaths=/run/lumen", loaded.name, name)
-		}
-	}
+func (p *commandPlanner) noteStartTimeout(loaded *loadedUnit) {
 	if timeout, _ := loaded.getSetting("Service", "TimeoutStartSec"); loaded.callsWait() && !slices.Contains([]string{"", "0", "infinity"}, timeout) {
 		p.AddNotef(loaded.position, "%s fails if it waits longer than TimeoutStartSec=%s; name the link to the drop-in zz-lumen-wait.conf", loaded.name, timeout)
 	}

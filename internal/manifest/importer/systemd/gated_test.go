@@ -219,3 +219,27 @@ func TestUnitWaitsOnceItsDirectoryExists(t *testing.T) {
 	h.checkError(os.Mkdir(h.directory+"/late", 0o755))
 	h.waitForState("active", "web")
 }
+
+// The unit also has a private /run. Without a ledger it gets no grant.
+func TestWaitingUnitRunsNothingAfterSignalsAndStopsAtOnce(t *testing.T) {
+	h := newGatedHost(t, map[string]string{"web.service": slowStart + "TemporaryFileSystem=/run\nTimeoutStopSec=20\n"})
+	h.checkError(os.Remove(h.directory + "/etc/multi-user.target.wants/ledger.service"))
+	h.bootSystemd()
+	waitForCaller := func(formerPID string) (pid string) {
+		h.waitUntil("a new caller of web", func() bool {
+			inputtest.CheckEqual(t, 0, len(h.readStarts()))
+			output, _ := h.buildCommand("sh", "-c", `pid=$(systemctl show --value -p ControlPID web) && grep -q lumen /proc/$pid/comm &&
+grep -aPq 'wait\x00--id' /proc/$pid/cmdline && echo $pid`).Output()
+			pid = strings.TrimSpace(string(output))
+			return t.Failed() || pid != "" && pid != formerPID
+		})
+		return pid
+	}
+	pid := waitForCaller("")
+	for _, signal := range []string{"KILL", "TERM", "KILL"} {
+		h.runCommand("systemctl", "kill", "--signal", signal, "web")
+		pid = waitForCaller(pid)
+	}
+	h.runCommand("systemctl", "stop", "web")
+	h.checkStates("inactive", "web") // it is failed after TimeoutStopSec=
+}

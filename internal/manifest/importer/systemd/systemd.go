@@ -107,6 +107,7 @@ func Import(options Options) (*manifest.Import, error) {
 	t.noteDisabledUnits()
 	if !t.isExternal {
 		t.leaveToSystemd(units)
+		t.Validate = func(merged *manifest.Manifest) error { return t.validateGatedUnits(merged, units) }
 	}
 	t.Complete = func(kept []*manifest.ImportedService) { t.addCommands(kept, units) }
 	return &t.Import, t.errors.Err()
