@@ -263,7 +263,8 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 		}
 	}
 	state = local.exits.ClassifyState(now, c.config.Speed, local.InstanceState, state)
-	if state.Generation < local.Generation || state == local.InstanceState {
+	isAlreadyClosed := state.Phase == region.PhaseReturned && state.Generation == local.Generation && local.Phase.IsObservation()
+	if state.Generation < local.Generation || state == local.InstanceState || isAlreadyClosed {
 		return
 	}
 	c.updateUnreadyTimer(state)

@@ -111,3 +111,15 @@ func TestCompletedOneshotWithAProbeIsObservedInStandby(t *testing.T) {
 		}
 	}
 }
+
+// P5: a probe reports only changes, so nothing would restore the observation.
+func TestLateReturnOfAGrantKeepsTheObservation(t *testing.T) {
+	a, observed := newTestAgent(t), buildState(1, region.PhaseObserved)
+	a.ReportState(a.now, buildState(1, region.PhaseReturned))
+	a.activateInStandby(a.view.Plan())
+	a.ReportState(a.now, observed)
+	a.ReportState(a.now, buildState(1, region.PhaseReturned))
+	if actual := a.listStates(a.unreported); !slices.Equal(actual, []region.InstanceState{observed}) {
+		t.Errorf("unreported states = %v, expected %v", actual, observed)
+	}
+}

@@ -23,7 +23,7 @@ type Connection struct {
 // DialPolicy postpones the dials of a route, because a handshake costs as much as hundreds of requests.
 type DialPolicy struct {
 	// delay is the longest that a dial waits after a node's refusals, or at boot for a relay that has
-	// neither failed nor heard a leader. At boot a fallback waits twice as long for relays that are merely slow.
+	// neither failed nor heard a leader. At boot and in an overload a fallback waits twice as long for relays that are merely slow.
 	delay          time.Duration
 	relayCount     int
 	random         *rand.Rand
@@ -68,7 +68,7 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 			delay = p.delay
 		case isRelay: // a better candidate may be about to listen
 			delay = (p.delay * time.Duration(index) / 5).Truncate(time.Second)
-		case !isRelay && route.IsFallback && hasSlowRelay && !p.hasHeardLeader:
+		case !isRelay && route.IsFallback && hasSlowRelay && (!p.hasHeardLeader || route.WasSlow):
 			delay = 2 * p.delay
 		}
 		if !connection.IsConnected && (now.Sub(current.useTime) < delay || now < current.redialTime) {

@@ -63,3 +63,24 @@ func TestFallbackIsNotPostponedAfterTheBoot(t *testing.T) {
 	d.connections[0] = Connection{IsConnected: true, HasUpdate: true, HasHeardLeader: true}
 	d.expectRecipients(0, 0b1111, 0b1111)
 }
+
+func TestOverloadPostponesTheFallback(t *testing.T) {
+	for _, cause := range []string{"none", "timer", "round trip"} {
+		n := newTestNetwork(t)
+		n.expectUpstream(time.Minute, 0, 0b1)
+		if prepare := makeLate[cause]; prepare != nil {
+			prepare(n)
+		}
+		policy := NewDialPolicy(n.config.Topology, ComputeDialDelay(40_000), 1)
+		getConnection := func(index UpstreamIndex) Connection { return Connection{IsConnected: allRelays.Contains(index)} }
+		var recipients UpstreamSet
+		for end := n.now.Add(MachineTimeout); n.GetDeadline() < end; {
+			n.now = max(n.now, n.GetDeadline())
+			_, route := n.BuildRequest(n.now)
+			recipients |= policy.ChooseRecipients(n.now, route, getConnection)
+		}
+		if expected := cause == "none"; recipients.Contains(leaderIndex) != expected {
+			t.Errorf("with lateness %q the recipients are %04b; expected a dial of the ledger: %t", cause, recipients, expected)
+		}
+	}
+}

@@ -46,6 +46,8 @@ type Route struct {
 	IsFallback bool
 	// DialsInTurn says that even a failover must try one relay after another.
 	DialsInTurn bool
+	// WasSlow says that timers or replies have been late, so that the silence of all relays is probably an overload.
+	WasSlow bool
 	// IsPastBoot says that the machine has heard a leader, perhaps on earlier connections.
 	IsPastBoot bool
 	// If IsSplit is set, only these parts of Send get the machines' states, must reply, and serve the view.
@@ -75,7 +77,8 @@ type selector struct {
 	wasDirect      bool
 
 	timerLateness, roundTrip clock.Lateness
-	probeCount               int // since a leader was first heard
+	probeCount               int           // since a leader was first heard
+	slownessEnd              clock.Instant // of Route.WasSlow
 
 	// surveysNodes is true for a relay.
 	surveysNodes              bool
@@ -195,6 +198,9 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 	if isProbe && s.hasHeardLeader {
 		s.probeCount++
 	}
+	if s.isOverloaded() || s.roundTrip.Peak() > BurstInterval {
+		s.slownessEnd = now.Add(MaxDelay)
+	}
 	if now >= s.getSearchTime() {
 		return s.chooseSearchRoute(now)
 	}
@@ -234,5 +240,8 @@ func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 	if needsNodes || hasNoRelay {
 		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)
 	}
-	return Route{Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes, DialsInTurn: s.isOverloaded(), IsPastBoot: s.hasHeardLeader}
+	return Route{
+		Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes,
+		DialsInTurn: s.isOverloaded(), WasSlow: now < s.slownessEnd, IsPastBoot: s.hasHeardLeader,
+	}
 }

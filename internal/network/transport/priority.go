@@ -65,15 +65,20 @@ func setSocketPriority(descriptor int, hasPriority bool) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, linearTimeouts)
 }
 
-// setPriority is setSocketPriority for an open connection. A wrapper needs a NetConn method, as tls.Conn has.
+// setPriority is setSocketPriority for an open connection.
 func setPriority(connection net.Conn, hasPriority bool) {
+	withDescriptor(connection, func(descriptor uintptr) { setSocketPriority(int(descriptor), hasPriority) })
+}
+
+// withDescriptor calls use with the socket of connection, if it has one. A wrapper needs a NetConn method, as tls.Conn has.
+func withDescriptor(connection net.Conn, use func(descriptor uintptr)) {
 	switch connection := connection.(type) {
 	case interface{ NetConn() net.Conn }:
-		setPriority(connection.NetConn(), hasPriority)
+		withDescriptor(connection.NetConn(), use)
 	case syscall.Conn:
 		socket, err := connection.SyscallConn()
 		if err == nil {
-			_ = socket.Control(func(descriptor uintptr) { setSocketPriority(int(descriptor), hasPriority) })
+			_ = socket.Control(use)
 		}
 	}
 }
