@@ -148,3 +148,9 @@ func (b *breakerModel) followPlan(next *topology.Topology) {
 	}
 	b.layout, b.draw = next, draw
 }
+
+// IsReady reports whether the machines' events make an instance ready. That includes a oneshot that completed before its port changed.
+func (o *Observer) IsReady(service region.ServiceID, ordinal region.InstanceIndex) bool {
+	_, _, isReady := o.checker.GetProcessState(o.checker.Layout().GetInstanceID(service, ordinal))
+	return isReady
+}

@@ -227,3 +227,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Two signals let a gated unit pass, and a stop of a waiting unit hung](reading-wait-killed-twice.md)
 - [A gated unit with RootDirectory= never started](package-12-root-directory.md)
 - [systemd held a unit whose soft edge Lumen had waived](gated-25-soft-order-is-never-waived.md)
+- [An overloaded region flooded the ledger nodes, and never recovered](drill-fallback-floods-the-ledger.md)
+- [Connections of agents stopped all ledger nodes](drill-connections-exhaust-descriptors.md)
+- [The late return of a grant erased an observation](seed-late-return-erases-observation.md)

@@ -61,6 +61,9 @@ func (s *simulation) findUnconvergedPart() string {
 				s.submitInput(m.process, func(clock.Instant) { m.core.FollowService(s.plan.Instances[id].Service) })
 				return "the view of " + m.name + " lacks " + s.plan.GetService(id).Name
 			}
+			if view.IsReady(id) && s.hasInheritedCompletion(id) {
+				continue
+			}
 			if view.IsReady(id) != (s.emulator.GetState(id).Phase.IsReady() && !s.awaitsRepeatOfLostCompletion(id)) {
 				return "the view of " + m.name + " is wrong about " + s.plan.FormatInstance(id)
 			}
@@ -72,6 +75,12 @@ func (s *simulation) findUnconvergedPart() string {
 		}
 	}
 	return cmp.Or(s.findUnstartedInstance(), s.findDueReplacement())
+}
+
+// hasInheritedCompletion reports whether a oneshot has completed in this boot, but only under the ID of a former port.
+func (s *simulation) hasInheritedCompletion(id region.InstanceID) bool {
+	return s.plan.GetService(id).Type == manifest.TypeOneshot && !s.emulator.GetState(id).Phase.IsReady() &&
+		s.observer.IsReady(s.plan.Instances[id].Service, s.plan.GetOrdinal(id))
 }
 
 // awaitsRepeatOfLostCompletion reports whether a oneshot finished, its agent's directory was erased before

@@ -106,7 +106,8 @@ func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
 
 // These once stalled: a replacement that cannot fit, a rejected grant of a replacement, and a broken service's reservation.
 func TestSeedsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587} {
+	for _, seed := range []uint64{FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587,
+		FirstReplacementSeed + 171_172, FirstAutomaticHandoverSeed + 921_193} {
 		checkSeedCount(t, seed, 1)
 	}
 }
