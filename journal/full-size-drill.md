@@ -149,3 +149,19 @@ Both overload the host for more than an agent's first 10 heartbeats, so the dial
 The boot of the drill with dead machines still saturates the host: its first 100 s suspended 1,232 machines with the changes of `72d2a0f`. The host of the one attempt at the whole drill failed, for an unknown reason, and left no result.
 
 At `daab0e8` the drill with dead machines settled in 1,981 s, with 953 suspensions of healthy machines (one run, on 32 cores).
+
+### On a host that the boot saturates
+
+At `a2de3596` the drill with dead machines [never recovered](bugs/drill-fallback-floods-the-ledger.md). Each row is one untimed first start on one host, about 50 s after the agents began.
+
+| variant | TCP sockets, thousands | suspensions |
+| --- | ---: | ---: |
+| `fef1084`, two runs | 372, 367 | 5,012, 12,923 |
+| The fallback waits, and silence is unbounded, after two late timers | 556 | 56,397 |
+| The same, with the largest slack | 511 | 31,190 |
+| The same as the second after one late timer, and no early forwarding of late heartbeats | 544 | 45,451 |
+| The last, and the fallback always waits | 372 | 7,176 |
+| Only that the fallback waits after a late timer or a slow reply (chosen) | 374 | 13,424 |
+
+With the chosen rule the whole drill finished, but suspended healthy machines 124,989 times. That state sustains itself: every agent has streams to three relays, and each suspension enlarges the deltas.
+It ended with the leader's kill, after which no machine was suspended and the sockets fell to 208,000. Untried: let the leader postpone suspensions while many of its recent ones prove false.
