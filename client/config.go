@@ -116,7 +116,20 @@ func (o *Operator) SaveConfig() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(o.configPath, encoded, 0o600)
+	return replaceFile(o.configPath, encoded)
+}
+
+// replaceFile also syncs the directory, which renameio omits, so that a power cut cannot revert the rename.
+func replaceFile(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
 }
 
 // TrustsAuthority reports whether certificatePEM is in the configuration's ca_file.

@@ -39,15 +39,33 @@ func (w MachineWriter) WriteMachines(outputDirectory string, names []string) err
 		return err
 	}
 	defer output.Close()
+	// Under the lock, an existing staging directory is that of a killed run.
+	staging := filepath.Join(outputDirectory, stagingEntry)
+	if err := errors.Join(os.RemoveAll(staging), os.Mkdir(staging, directoryMode)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(staging)
 	for _, name := range names {
 		host, isDeclared := hostsByHolder[pki.NewAgentIdentity(strings.ToLower(name), 0).FormatHolder()]
 		if isDeclared {
-			err = errors.Join(err, w.writeMachine(outputDirectory, files, host))
+			err = errors.Join(err, w.stageMachine(outputDirectory, files, host))
 		} else {
 			err = errors.Join(err, fmt.Errorf("the active plan does not declare machine %q", name))
 		}
 	}
-	return errors.Join(err, unix.Syncfs(int(output.Fd())))
+	return errors.Join(err, publishMachines(staging, output))
+}
+
+// publishMachines syncs before it renames, so that a power cut leaves each directory complete or absent.
+func publishMachines(staging string, output *os.File) error {
+	if err := unix.Syncfs(int(output.Fd())); err != nil {
+		return fmt.Errorf("sync %s: %w", staging, err)
+	}
+	entries, err := os.ReadDir(staging)
+	for _, entry := range entries {
+		err = errors.Join(err, os.Rename(filepath.Join(staging, entry.Name()), filepath.Join(output.Name(), entry.Name())))
+	}
+	return errors.Join(err, output.Sync())
 }
 
 func (w MachineWriter) decodeActivePlan() (files *PlanFiles, err error) {
@@ -59,24 +77,23 @@ func (w MachineWriter) decodeActivePlan() (files *PlanFiles, err error) {
 	return files, err
 }
 
-func (w MachineWriter) writeMachine(outputDirectory string, files *PlanFiles, host client.Host) error {
+func (w MachineWriter) stageMachine(outputDirectory string, files *PlanFiles, host client.Host) error {
 	identity, err := pki.ParseHolder(host.Holder)
 	identity.ID = host.ID
-	path, staging := filepath.Join(outputDirectory, identity.Name), &Directory{Path: filepath.Join(outputDirectory, stagingEntry)}
+	path, staging := filepath.Join(outputDirectory, identity.Name), &Directory{Path: filepath.Join(outputDirectory, stagingEntry, identity.Name)}
 	pair, issueErr := w.Authority.Issue(identity, host.Endpoint.Addr())
 	if err := errors.Join(err, issueErr, CheckAbsent(path), os.RemoveAll(staging.Path)); err != nil {
 		return err
 	}
-	defer os.RemoveAll(staging.Path)
 	err = errors.Join(writeKeyPair(staging.Path, pair), writeFile(staging.Path, pki.CAFile, appendInitialCluster(w.Authority.RootsPEM, w.Files.Cluster)),
 		writeFile(staging.Path, ClusterFile, w.Files.Cluster), writeFile(staging.Path, RevocationsFile, w.Files.Revocations), w.writeChangedMembership(staging))
 	if err == nil && files != nil {
 		err = staging.writeMachinePlan(files, region.MachineID(host.ID), identity.Name)
 	}
 	if err != nil {
-		return err
+		return errors.Join(err, os.RemoveAll(staging.Path))
 	}
-	return os.Rename(staging.Path, path)
+	return nil
 }
 
 // writeChangedMembership omits the membership of lumen init, which no leader announces and so could not repair.
