@@ -38,6 +38,20 @@ func (s *State) HasPauseOrStop() bool {
 	return s.isPaused || s.IsRegionStopped() || s.hasHeldInstance()
 }
 
+// hasDormantStop reports whether a stop order would apply to a replacement, after a rollback, or once a silent machine is confirmed.
+func (s *State) hasDormantStop() bool {
+	hasOrder := func(id region.InstanceID) bool {
+		index := s.stopRecords.getIndex(id)
+		return s.GetInstance(id).IsHeld() && index != transferredOrder || index == revocableExpiry
+	}
+	for machine := range region.MachineID(len(s.machines)) {
+		if !s.plan.IsRevoked(machine) && (s.machines[machine].stopIndex != 0 || slices.ContainsFunc(s.ListHosted(machine), hasOrder)) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayHaveUnknownGrant reports whether an unaccounted machine may run an instance, or a replacement of it.
 func (s *State) mayHaveUnknownGrant(id region.InstanceID) bool {
 	return s.unaccountedCount > 0 && (s.machines[s.plan.Instances[id].Machine].IsUnaccounted || s.plan.GetService(id).Replace != manifest.ReplaceNever)

@@ -97,7 +97,7 @@ func (s *Snapshot) keepFormerCharges(compiled *plan.Plan, lost *State) {
 // KeepRestrictions adds the pause, the handovers and the lasting holds of lost. It permits nothing, so lost
 // may be the result of a replay with a gap.
 func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot {
-	s.isPaused = s.isPaused || lost.HasPauseOrStop() // A machine may have rebooted since the stop.
+	s.isPaused = s.isPaused || lost.HasPauseOrStop() || lost.hasDormantStop() // A machine may have rebooted since the stop.
 	s.hasHandedOver = s.hasHandedOver || lost.showsEarlierHandover()
 	for machine := range region.MachineID(len(lost.machines)) {
 		if !compiled.HasMachine(machine, lost.plan.Machines[machine].Name) {

@@ -178,3 +178,17 @@ func TestLastAccountedMachineWakesTheOthers(t *testing.T) {
 		t.Fatalf("the machines that may have become grantable are %v, expected m1 among them", l.changes.Grantable)
 	}
 }
+
+func TestRecoveryPausesForDormantStops(t *testing.T) {
+	const remainingServices = "services:\n  - {name: api, machines: [m1]}\n"
+	for stopped, expected := range map[string]bool{"": false, "m2": true, "db": true} {
+		l := newRunningLedger(t, regiontest.TwoMachines+remainingServices+"  - {name: db, machines: [m1]}\n")
+		if stopped != "" {
+			l.submitControl(ActionStop, stopped)
+		}
+		l.expectActivation(l.stageManifest(regiontest.TwoMachines+remainingServices), "")
+		if actual := l.buildRecoverySnapshot(l.State).BeginsPaused(); actual != expected {
+			t.Errorf("stop of %q: BeginsPaused() = %t, expected %t", stopped, actual, expected)
+		}
+	}
+}
