@@ -43,7 +43,7 @@ func (p *process) awaitAddress(ctx context.Context, files *datadir.PlanFiles) (*
 		p.Logger.Warn("waiting, because this host lacks the machine's address; assign it, or change the manifest and run lumen apply",
 			"machine", files.Plan.Machines[p.machine].Name, "address", address, "plan_version", files.Plan.Revision.Version())
 		fetchCtx, cancel := watchAddress(ctx, address, true, addressWaitInterval)
-		later, err := p.replaceFiles(fetchCtx, func() []link.Upstream { return listSources(fetchCtx) }, files.Plan.Revision.Version()+1)
+		later, err := p.replaceFiles(fetchCtx, func() []link.Upstream { return listSources(fetchCtx) }, files.Plan)
 		cancel()
 		if err == nil {
 			files = later

@@ -33,7 +33,7 @@ func (p *process) loadFiles(ctx context.Context) (*datadir.PlanFiles, error) {
 	files, err := p.readFiles()
 	if err != nil && !errors.Is(err, diskformat.ErrVersion) {
 		p.Logger.Warn("file damaged or absent; fetching it from a ledger node", "error", err)
-		return p.replaceFiles(ctx, p.listNodesInRandomOrder, 0)
+		return p.replaceFiles(ctx, p.listNodesInRandomOrder, nil)
 	}
 	return files, err
 }
@@ -107,8 +107,8 @@ func (p *process) checkMachineRow(compiled *plan.Plan) error {
 	return nil
 }
 
-// replaceFiles fetches and stores the active plan of some ledger node that has reached minVersion.
-func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upstream, minVersion plan.Version) (*datadir.PlanFiles, error) {
+// replaceFiles fetches and stores the active plan of some ledger node. It must be a descendant of earlier, unless that is nil.
+func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upstream, earlier *plan.Plan) (*datadir.PlanFiles, error) {
 	var files datadir.PlanFiles
 	var bundle plan.Bundle
 	err := p.fetchFromAny(ctx, listNodes, func(node link.Upstream) (err error) {
@@ -119,8 +119,13 @@ func (p *process) replaceFiles(ctx context.Context, listNodes func() []link.Upst
 			return err
 		}
 		bundle.Revision = files.Plan.Revision
-		if bundle.Revision.Version() < minVersion {
-			return fmt.Errorf("the node has plan version %d, expected at least %d", bundle.Revision.Version(), minVersion)
+		if earlier != nil {
+			if minVersion := earlier.Revision.Version() + 1; bundle.Revision.Version() < minVersion {
+				return fmt.Errorf("the node has plan version %d, expected at least %d", bundle.Revision.Version(), minVersion)
+			}
+			if err := files.Plan.CheckDescent(earlier, p.machine); err != nil {
+				return err
+			}
 		}
 		bundle.Launches, err = p.fetchLaunches(ctx, node, &files)
 		return err

@@ -127,17 +127,23 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 
 // openRunner adopts what still runs, under files or a later plan.
 func (p *process) openRunner(ctx context.Context, files *datadir.PlanFiles) (_ supervisor.Runner, _ []region.InstanceState, err error) {
-	for ; err == nil; files, err = p.replaceFiles(ctx, p.listNodesInRandomOrder, files.Plan.Revision.Version()+1) {
+	for ; err == nil; files, err = p.replaceFiles(ctx, p.listNodesInRandomOrder, files.Plan) {
 		if files, err = p.awaitAddress(ctx, files); err != nil {
 			break
 		}
 		p.setActiveFiles(files)
 		runner, inventory, err := p.adoptInstances(ctx, files)
-		if err != nil || !slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return isOfLaterPlan(files.Plan, p.machine, state.Grant) }) {
-			return runner, inventory, err
+		if err != nil {
+			return nil, nil, err
 		}
-		// A registration without them would close their grants (P3).
-		p.Logger.Warn("instances of a later plan are running; fetching it from a ledger node", "plan_version", files.Plan.Revision.Version())
+		if conflict := p.checkAdoptedInstances(files, runner); conflict != nil {
+			p.Logger.Error("not registering; waiting for a later plan; if lumen recover has lost plan versions, reboot this machine", "error", conflict)
+		} else if slices.ContainsFunc(inventory, func(state region.InstanceState) bool { return isOfLaterPlan(files.Plan, p.machine, state.Grant) }) {
+			// A registration without them would close their grants (P3).
+			p.Logger.Warn("instances of a later plan are running; fetching it from a ledger node", "plan_version", files.Plan.Revision.Version())
+		} else {
+			return runner, inventory, nil
+		}
 		runner.Close()
 	}
 	return nil, nil, err

@@ -190,6 +190,9 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An instance with a used `max_attempts` of 1 or 2 did not count as failed](scheduler-05-exhausted-is-failed.md)
 - [A stop outlasted lumen recover and lumen resume](repair-70-stop-outlasts-resume.md)
 - [lumen recover from backups reinstated a fence that had ended](repair-71-ended-fence.md)
+- [lumen recover dropped some stop orders without a pause](repair-91-stop-dropped-without-pause.md)
+- [After recover had lost plan versions, a process was listed as another service](repair-92-process-listed-as-another-service.md)
+- [A power cut after lumen recover reverted operator.yaml](repair-94-reverted-operator-config.md)
 - [After lumen recover an after_fence instance never started](repair-72-stall-after-recover.md)
 - [A report called P2 violated after `stay-off` or a shared feed](reports-06-false-budget-violation.md)
 - [A report described the previous recovery while every machine was dark](reports-07-report-of-previous-recovery.md)

@@ -2,7 +2,7 @@
 """BR1, BR6: after lumen recover has lost plan versions, no process is taken for an instance of another service.
 
 Two lost versions add web and then db to m1. Applied in one change, the same manifest exchanges their instance IDs. The agent then
-never joins, although lumen recover says that it will, and so the operator gives it the active plan.
+refuses it, and so the operator gives it the active plan.
 """
 from repair_cases import *
 
@@ -10,14 +10,6 @@ from repair_cases import *
 def delete_plan_files(cluster, machine):
     for name in ("applied-plan.bin", "plan-differences.bin"):
         (machine.directory / name).unlink(missing_ok=True)
-
-
-def provision_directory(cluster, machine):
-    run_checked(cluster, "provision", machine.name, "--output", cluster.directory / "provisioned")
-    former_directory = machine.directory.rename(cluster.directory / "former")
-    (cluster.directory / "provisioned" / machine.name).rename(machine.directory)
-    (machine.directory / "instances").mkdir()
-    (former_directory / "instances/instances").rename(machine.directory / "instances/instances")
 
 
 def check_answers(cluster, is_plan_lost, replace_plan):
@@ -53,6 +45,8 @@ def check_answers(cluster, is_plan_lost, replace_plan):
     answer = list_answer_machines(cluster, "db")
     require(not answer and not has_app_started,
             f"db, which never listened, is listed on {answer}; its hard dependent started: {has_app_started}; m1 had joined by itself: {has_joined}")
+    reboot_machine(machine)  # docs/ledger-repair.md, "Lost plan versions"
+    wait_until(lambda: list_unaccounted_machines(cluster) == [], 60, "m1 registers after its reboot")
     return "db is not listed, and app waits"
 
 

@@ -39,7 +39,12 @@ def check_directory(cluster, is_plan_lost):
     cluster.run_lumen("resume", "--reason", "test")
     if not poll_until(lambda: list_unaccounted_machines(cluster) == [], 60):
         require(is_plan_lost, "the agents did not register")
-        return "the agent refuses the plan"
+        machine = cluster.machines["m1"]  # docs/ledger-repair.md, "Lost plan versions"
+        machine.cut_power()
+        provision_directory(cluster, machine)
+        instances_directory = machine.directory / "instances/instances"
+        (instances_directory / "db-5000-0").rename(cluster.directory / "retired")
+        expected_directory = (instances_directory / expected_directory).rename(instances_directory / "db-5000-0").name
     reboot_seconds = read_clock()
     reboot_machine(cluster.machines["m1"])
     directories = wait_until(lambda: list_directories(cluster, reboot_seconds), 60, "db starts after the reboot")

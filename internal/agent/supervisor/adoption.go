@@ -102,11 +102,17 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 				}
 				return nil, err
 			}
+			if state.spec != nil && (a.record.Phase.IsOpen() || a.record.Phase == region.PhaseCompleted) {
+				s.adoptedSpecs[a.grant] = *state.spec
+			}
 		}
 		attempts = append(attempts, a)
 	}
 	return attempts, nil
 }
+
+// GetAdoptedSpecs returns the saved settings of the grants that Open found running or newly completed.
+func (s *Supervisor) GetAdoptedSpecs() map[region.Grant]Spec { return s.adoptedSpecs }
 
 // newAdoptedRecord describes a grant whose history is lost. The instance may have been ready, so
 // it has no start_timeout, and its warmup may have only just begun.

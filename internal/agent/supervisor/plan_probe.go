@@ -17,7 +17,7 @@ func (a *attempt) getProbeSource() *attempt {
 // buildPlanProbe returns nil unless the active plan can probe the instance.
 func (a *attempt) buildPlanProbe() *attempt {
 	source := a.supervisor.newAttempt(a.record)
-	if !source.hasSpec || source.spec.IsRemoved || !source.spec.isSameInstance(a.spec) || !source.hasRepeatedProbe() {
+	if !source.hasSpec || source.spec.IsRemoved || !source.spec.IsSameInstance(a.spec) || !source.hasRepeatedProbe() {
 		return nil
 	}
 	source.spec.Type, source.auxiliary = a.spec.Type, a.auxiliary

@@ -8,8 +8,8 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// isSameInstance compares what names a data directory. A plan may reuse the ID of a removed instance for another.
-func (s Spec) isSameInstance(other Spec) bool {
+// IsSameInstance compares what names a data directory. A plan may reuse the ID of a removed instance for another.
+func (s Spec) IsSameInstance(other Spec) bool {
 	return strings.EqualFold(s.ServiceName, other.ServiceName) && s.Port == other.Port
 }
 
@@ -18,7 +18,7 @@ func (s Spec) isSameInstance(other Spec) bool {
 func (s *Supervisor) forgetReclaimed(former map[region.InstanceID]Spec) {
 	callerCount := len(s.observedCallers)
 	for id, formerSpec := range former {
-		if spec, exists := s.getSpecs()[id]; exists && spec.isSameInstance(formerSpec) {
+		if spec, exists := s.getSpecs()[id]; exists && spec.IsSameInstance(formerSpec) {
 			continue
 		}
 		delete(s.observedCallers, id)
@@ -62,7 +62,7 @@ func (s *Supervisor) deleteReclaimedStates(states map[region.InstanceID]savedSta
 			state.spec = s.readSettings(state.record)
 		}
 		spec, exists := s.getSpecs()[id.Original()]
-		isReclaimed := id.IsReplacement() || !exists || state.spec != nil && !spec.isSameInstance(*state.spec)
+		isReclaimed := id.IsReplacement() || !exists || state.spec != nil && !spec.IsSameInstance(*state.spec)
 		if isReclaimed {
 			s.deleteSavedState(id)
 		}

@@ -52,3 +52,16 @@ func TestOpenDeletesTheStateOfAReclaimedInstance(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenKeepsTheSavedSpecOfARunningGrant(t *testing.T) {
+	t.Parallel()
+	launched := newShellSpec(readyScript)
+	m, other := launchOne(t, launched), launched
+	m.expectPhases(region.PhaseRunning)
+	other.ServiceName = "other"
+	m.settings.Specs = map[region.InstanceID]Spec{firstGrant.Instance: other}
+	m.reopen()
+	if saved, isAdopted := m.GetAdoptedSpecs()[firstGrant]; !isAdopted || !saved.IsSameInstance(launched) {
+		t.Errorf("GetAdoptedSpecs() = %v, expected service %q", m.GetAdoptedSpecs(), launched.ServiceName)
+	}
+}

@@ -32,7 +32,7 @@ func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
 
 // hasSameProbe compares the probe and all that the command of an exec probe gets.
 func (s Spec) hasSameProbe(other Spec) bool {
-	return s.isSameInstance(other) && reflect.DeepEqual(s.Probe, other.Probe) && (s.Probe.Kind != manifest.ProbeExec ||
+	return s.IsSameInstance(other) && reflect.DeepEqual(s.Probe, other.Probe) && (s.Probe.Kind != manifest.ProbeExec ||
 		maps.Equal(s.Env, other.Env) && s.User == other.User && s.WorkingDirectory == other.WorkingDirectory &&
 			s.Index == other.Index && s.Peers == other.Peers && s.Type == other.Type)
 }

@@ -25,6 +25,7 @@ type Supervisor struct {
 
 	hasCompleteRecords bool                           // at Open, the state holder had the record of completenessID
 	firstReadyTimes    map[region.Grant]clock.Instant // constant after Open
+	adoptedSpecs       map[region.Grant]Spec          // constant after Open
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -76,6 +77,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		rotatedBytes: map[string]int64{},
 
 		firstReadyTimes: map[region.Grant]clock.Instant{},
+		adoptedSpecs:    map[region.Grant]Spec{},
 	}
 	s.storeSpecs(config.Specs)
 	s.holder = newHolderClient(s)

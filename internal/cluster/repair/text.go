@@ -57,6 +57,7 @@ func (r *Recovery) DescribeLosses() string {
 	fmt.Fprintf(&text, "\nThe cluster gets plan version %d, the newest in the old data. An agent that holds a later one will not join.\n", r.plan.Revision.Version())
 	if version := r.survey.PlanVersion; version > r.plan.Revision.Version() {
 		fmt.Fprintf(&text, "  Some agents hold version %d. Add a newer --from directory, or apply changes afterwards until the version is above that.\n", version)
+		text.WriteString("  An agent refuses a plan that gives its instances other IDs or data directories. See \"Lost plan versions\" in ledger-repair.md.\n")
 	}
 	for _, revocation := range r.listSurveyedRevocations() {
 		fmt.Fprintf(&text, "Only agents hold the revocation of %s, which is kept.\n", revocation.Identity)
