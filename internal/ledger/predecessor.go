@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -97,7 +98,30 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGate
 				name, next.Machines[next.Instances[origin].Machine].Name)
 		}
 	}
-	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop))
+	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop), s.checkRenamedMachines(next))
+}
+
+// checkRenamedMachines fails if next gives the address of a removed machine that may have a process to another (P3). They may be
+// one host, whose new agent would not recognize that process, and would start a second one in its data directory.
+func (s *State) checkRenamedMachines(next *plan.Plan) error {
+	newNames := map[netip.Addr]string{}
+	for id := range next.Machines {
+		machine := &next.Machines[id]
+		if !machine.IsRemoved && (id >= len(s.plan.Machines) || s.plan.Machines[id].IsRemoved || s.plan.Machines[id].Address != machine.Address) {
+			newNames[machine.Address] = machine.Name
+		}
+	}
+	for id := range region.MachineID(len(s.plan.Machines)) {
+		former := &s.plan.Machines[id]
+		mayRun := func(instance region.InstanceID) bool { // no agent starts the process of a gated instance
+			return !s.IsGated(instance) && (s.machines[id].IsUnaccounted || s.mayHaveProcess(instance))
+		}
+		if name, isTaken := newNames[former.Address]; isTaken && next.Machines[id].IsRemoved && slices.ContainsFunc(s.ListHosted(id), mayRun) {
+			return fmt.Errorf("machine %s gets the address %s of removed machine %s, whose instances may still run; stop them first, or, if it is powered off, run lumen fence %[3]s",
+				name, former.Address, former.Name)
+		}
+	}
+	return nil
 }
 
 // checkRelocatedTakeovers fails if next moves an instance that waits for a predecessor to a placement where it would not (P3).

@@ -142,3 +142,23 @@ func TestActivationRefusesATakeoverFromAGrantThatOpenedDuringStaging(t *testing.
 	l.expectWave("db/0")
 	l.expectActivation(activation, "--stop-removed")
 }
+
+func TestMachineIsRenamedOnlyWithoutProcesses(t *testing.T) {
+	const body = regiontest.TwoMachines + "services: [{name: db, machines: [m1, m2]}]"
+	for _, isRemovedFirst := range []bool{false, true} {
+		l := newRunningLedger(t, body)
+		l.startInstance("db/0")
+		exit := l.buildReport("db/0", region.PhaseExited)
+		applyManifest := func(replacer *strings.Replacer, expectedText string) {
+			activation := l.stageManifest(replacer.Replace(body))
+			activation.HoldsTakeovers, activation.StopsRemoved = true, true
+			l.expectActivation(activation, expectedText)
+		}
+		if isRemovedFirst {
+			applyManifest(strings.NewReplacer("m1", "m3", "127.1.0.1", "127.1.0.3"), "")
+		}
+		applyManifest(strings.NewReplacer("m1", "m3"), "of removed machine m1")
+		l.applyBatch(Batch{Reports: []Report{exit}})
+		applyManifest(strings.NewReplacer("m1", "m3"), "")
+	}
+}

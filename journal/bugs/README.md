@@ -233,3 +233,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An overloaded region flooded the ledger nodes, and never recovered](drill-fallback-floods-the-ledger.md)
 - [Connections of agents stopped all ledger nodes](drill-connections-exhaust-descriptors.md)
 - [The late return of a grant erased an observation](seed-late-return-erases-observation.md)
+- [A renamed machine ran an instance twice](repair-96-renamed-machine.md)
