@@ -17,6 +17,8 @@ const quorumProbeLifetime = 3 * time.Second
 type Exclusion struct {
 	// RemovedNode, unless it is 0, is no longer a member.
 	RemovedNode region.NodeID
+	// LostNode, unless it is 0, stays a member and no longer answers.
+	LostNode region.NodeID
 	// IsWitnessLost, unless it is nil, selects the witnesses that no longer answer.
 	IsWitnessLost func(Witness) bool
 }
@@ -42,7 +44,7 @@ func (c *Core) hasQuorum(exclusion Exclusion, isNodeCounted func(region.NodeID) 
 	values := make([]int, 0, MaxMembers)
 	for voter := range c.log.getApplied().iterateVoters {
 		if voter.ID != exclusion.RemovedNode {
-			values = append(values, countIf(isNodeCounted(voter.ID)))
+			values = append(values, countIf(voter.ID != exclusion.LostNode && isNodeCounted(voter.ID)))
 		}
 	}
 	return len(values) > 0 && tallyValues(values, c.log.getLatest(), func(witness Witness) int {
@@ -61,8 +63,11 @@ func (c *Core) isWitnessWorking(witness Witness) bool {
 
 // affectsQuorum is false for an exclusion of only learners and spare witnesses.
 func (c *Core) affectsQuorum(exclusion Exclusion) bool {
-	member, isMember := c.log.getApplied().findMember(exclusion.RemovedNode)
-	return isMember && !member.IsLearner || slices.ContainsFunc(c.log.getLatest().ListActiveWitnesses(), exclusion.coversWitness)
+	isVoter := func(id region.NodeID) bool {
+		member, isMember := c.log.getApplied().findMember(id)
+		return isMember && !member.IsLearner
+	}
+	return isVoter(exclusion.RemovedNode) || isVoter(exclusion.LostNode) || slices.ContainsFunc(c.log.getLatest().ListActiveWitnesses(), exclusion.coversWitness)
 }
 
 // CheckQuorum fails if exclusion, with the failures that the leader has noticed, would leave no wide quorum.
@@ -86,12 +91,15 @@ func (c *Core) buildQuorumError(exclusion Exclusion) error {
 	for voter := range c.log.getApplied().iterateVoters {
 		if voter.ID != exclusion.RemovedNode {
 			voterCount++
-			if !c.isNodeWorking(voter.ID) {
+			if voter.ID == exclusion.LostNode || !c.isNodeWorking(voter.ID) {
 				failedNodes = append(failedNodes, voter.Name)
 			}
 		}
 	}
 	nodes := fmt.Sprintf("the nodes %q do not answer or do not acknowledge entries", failedNodes)
+	if exclusion.LostNode != 0 {
+		nodes += ", or would be locked out"
+	}
 	if 2*len(failedNodes) >= voterCount {
 		return fmt.Errorf("no majority would be reachable among %d voters: %s", voterCount, nodes)
 	}

@@ -40,6 +40,7 @@ func TestRemovalOfMembersSurvivesAPowerCutOfAnIdleLedger(t *testing.T) {
 func TestConfirmQuorumCountsOnlyHostsThatStillSync(t *testing.T) {
 	for name, test := range map[string]struct {
 		isNodeDead, isNodeHung, removesNode bool
+		losesNode                           bool
 		deadWitnessCount, lostWitnessCount  int
 		expectedError                       string
 	}{
@@ -48,6 +49,9 @@ func TestConfirmQuorumCountsOnlyHostsThatStillSync(t *testing.T) {
 		"one dead and one lost":   {isNodeHung: true, deadWitnessCount: 1, lostWitnessCount: 1},
 		"hung disk":               {isNodeHung: true, lostWitnessCount: 3, expectedError: `["m2" "m3" "m4"]`},
 		"dead witness":            {isNodeDead: true, deadWitnessCount: 1, lostWitnessCount: 2, expectedError: `["m0" "m3" "m4"]`},
+		"lost node":               {losesNode: true},
+		"lost and dead node":      {losesNode: true, isNodeDead: true, expectedError: "no majority"},
+		"lost node, no witnesses": {losesNode: true, deadWitnessCount: 5, expectedError: "would lack the witnesses"},
 		"removal":                 {removesNode: true, deadWitnessCount: 5},
 		"removal beside hung one": {removesNode: true, isNodeHung: true, expectedError: "no majority"},
 	} {
@@ -61,6 +65,9 @@ func TestConfirmQuorumCountsOnlyHostsThatStillSync(t *testing.T) {
 		exclusion := Exclusion{IsWitnessLost: func(witness Witness) bool { return int(witness.Machine) >= 5-test.lostWitnessCount }}
 		if test.removesNode {
 			exclusion.RemovedNode = healthy.id
+		}
+		if test.losesNode {
+			exclusion.LostNode = healthy.id
 		}
 		err := ErrChangeInProgress
 		for deadline := s.now.Add(20 * time.Second); errors.Is(err, ErrChangeInProgress) && s.now < deadline; s.runFor(HeartbeatInterval) {

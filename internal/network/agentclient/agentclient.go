@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
@@ -78,4 +79,20 @@ func (c Client) CallEndpoint(ctx context.Context, endpoint netip.AddrPort, check
 	refusal := &client.Error{StatusCode: response.StatusCode, Message: response.Status}
 	_ = decoder.Decode(refusal) // Without a JSON body the status line is the message.
 	return refusal
+}
+
+// FetchPeer returns the certificate that the host at endpoint presents in a handshake. It sends no request.
+func (c Client) FetchPeer(ctx context.Context, endpoint netip.AddrPort, check pki.PeerCheck) (pki.Peer, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, DefaultTimeout))
+	defer cancel()
+	connection, err := transport.SelectNetwork(c.Network).Dial(ctx, endpoint)
+	if err != nil {
+		return pki.Peer{}, err
+	}
+	secured := tls.Client(connection, c.Credentials.NewClientConfig(check))
+	defer secured.Close()
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return pki.Peer{}, err
+	}
+	return pki.GetPeer(new(secured.ConnectionState()))
 }
