@@ -158,7 +158,11 @@ func (s *State) CountMissingMembers(id region.ServiceID) int {
 	if service.StartTogether == manifest.TogetherNone {
 		return 0
 	}
-	return max(0, service.MinReady-int(counts.Open+counts.Completed))
+	memberCount := counts.Open + counts.Completed
+	if s.HasRules(Version3) {
+		memberCount -= counts.openStopping
+	}
+	return max(0, service.MinReady-int(memberCount))
 }
 
 func (s *State) applyWave(wave Wave) {

@@ -141,6 +141,18 @@ services:
 	l.expectWave("mon/2")
 }
 
+func TestStoppingMembersCountTowardNoQuorum(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: mon, machines: [m1, m2, m2], start_together: true}]")
+	l.expectWave("mon/0 mon/1 mon/2")
+	l.submitControl(ActionStop, "mon")
+	l.reportPhase("mon/0", region.PhaseExited)
+	l.submitControl(ActionStart, "mon")
+	l.raiseGeneration()
+	l.expectWave("mon/0", ReasonIncompleteGroup)
+	l.reportPhase("mon/1", region.PhaseExited)
+	l.expectWave("mon/0 mon/1")
+}
+
 // P4
 func TestWaiverAppliesOnlyToSoftEdgesAndExpires(t *testing.T) {
 	l := newRunningLedger(t, databaseAndApp)

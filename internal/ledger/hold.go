@@ -266,6 +266,9 @@ func (s *State) accountStop(placement plan.Instance, instance Instance, sign int
 		if s.machines[placement.Machine].Status != StatusAbsent && !placement.IsRemoved {
 			s.services[placement.Service].Stopping += sign
 		}
+		if s.machines[placement.Machine].Status.IsConfirmed() && !placement.IsRemoved {
+			s.services[placement.Service].openStopping += sign
+		}
 	} else if instance.IsHeld() && instance.Phase.IsOpen() {
 		s.services[placement.Service].AwaitingStop += sign
 	}

@@ -160,7 +160,8 @@ func exceedsStartLimits(state *ledger.State, id region.ServiceID) bool {
 		return false
 	}
 	idle := slices.DeleteFunc(slices.Clone(compiled.Services[id].Instances), func(member region.InstanceID) bool {
-		return state.GetInstance(member).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(compiled.Instances[member].Machine)
+		record := state.GetInstance(member)
+		return record.Phase != region.PhaseIdle && !record.IsStopping() && state.ReadySet().IsConfirmed(compiled.Instances[member].Machine)
 	})
 	return isAboveServiceLimits(state, id, missingCount) || countAdmittedStarts(compiled, idle) < missingCount
 }

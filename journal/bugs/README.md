@@ -235,3 +235,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The late return of a grant erased an observation](seed-late-return-erases-observation.md)
 - [A renamed machine ran an instance twice](repair-96-renamed-machine.md)
 - [The revocation of an issuer ended the quorum](repair-95-issuer-revocation-ends-quorum.md)
+- [Stopping members counted toward a quorum](scheduler-37-stopping-members.md)
