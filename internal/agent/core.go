@@ -35,6 +35,8 @@ type CoreConfig struct {
 	FollowAllServices bool
 	// FirstReadyTimes holds when the grants of Inventory first became ready, as far as that is known.
 	FirstReadyTimes map[region.Grant]clock.Instant
+	// UnreadyTimeouts holds the unready_timeout of the open grants that an earlier plan may have launched.
+	UnreadyTimeouts map[region.Grant]time.Duration
 	// RecordsPreparations adds the grants and reports of prepare commands, under the ordinal of their ID. Only a merge of records reads them.
 	RecordsPreparations bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
@@ -179,6 +181,7 @@ func (c *Core) ReceiveUpdate(now clock.Instant, from feed.UpstreamIndex, update 
 		return err
 	}
 	if former := c.config.Plan; c.view.Plan() != former {
+		c.retainUnreadyTimeouts()
 		c.followViewPlan()
 		if c.config.Plan.Revision.ChangeCount > former.Revision.ChangeCount+1 {
 			c.repeatObservations(now)

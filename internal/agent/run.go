@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -197,14 +198,15 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 	p.Logger.Info("agent started", "machine", compiled.Machines[p.machine].Name, "inventory_count", len(inventory))
 
 	var firstReadyTimes map[region.Grant]clock.Instant
+	var unreadyTimeouts map[region.Grant]time.Duration
 	if adopter, isReal := runner.(*supervisor.Supervisor); isReal {
-		firstReadyTimes = adopter.GetFirstReadyTimes()
+		firstReadyTimes, unreadyTimeouts = adopter.GetFirstReadyTimes(), adopter.GetUnreadyTimeouts()
 	}
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts, FirstReadyTimes: firstReadyTimes,
-		HasOutlivedContact: p.loadLostContact(),
+		HasOutlivedContact: p.loadLostContact(), UnreadyTimeouts: unreadyTimeouts,
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address

@@ -31,7 +31,7 @@ func (c *Core) advanceUnreadyTimers(now clock.Instant) {
 	for index := range c.unreadyTimers {
 		timer := &c.unreadyTimers[index]
 		id := timer.grant.Instance
-		timeout := c.config.Speed.ToClock(c.config.Plan.Services[c.config.Plan.GetServiceID(id)].UnreadyTimeout)
+		timeout := c.config.Speed.ToClock(c.getUnreadyTimeout(timer.grant))
 		if !canCount || timeout == 0 || !c.view.AreHardDependenciesReady(id, c.config.Machine) || c.grants[id].stoppedGeneration == timer.grant.Generation {
 			timer.countedTime, timer.isRequested = clock.Never, false
 			continue
@@ -46,6 +46,24 @@ func (c *Core) advanceUnreadyTimers(now clock.Instant) {
 			c.subscription.NoteReport()
 		}
 	}
+}
+
+func (c *Core) getUnreadyTimeout(grant region.Grant) time.Duration {
+	if timeout, isKnown := c.config.UnreadyTimeouts[grant]; isKnown {
+		return timeout
+	}
+	return c.config.Plan.Services[c.config.Plan.GetServiceID(grant.Instance)].UnreadyTimeout
+}
+
+// retainUnreadyTimeouts precedes a change of plan, whose timeouts apply from the next start.
+func (c *Core) retainUnreadyTimeouts() {
+	timeouts := map[region.Grant]time.Duration{}
+	for id, local := range c.grants {
+		if local.Phase.IsOpen() && c.isOwn(local.Grant) && !id.IsPreparation() {
+			timeouts[local.Grant] = c.getUnreadyTimeout(local.Grant)
+		}
+	}
+	c.config.UnreadyTimeouts = timeouts
 }
 
 // updateUnreadyTimer starts or discards the timer of an instance after its phase has changed.

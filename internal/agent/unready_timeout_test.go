@@ -47,3 +47,15 @@ func TestUnreadyTimeoutCountsOnlyWithReadyDependenciesAndAFreshViewOutsideStandb
 		expectRequest(timeout/2, runTimer, true)
 	}
 }
+
+func TestNewUnreadyTimeoutAppliesFromTheNextStart(t *testing.T) {
+	a := newTestAgent(t)
+	a.expectLaunches(a.buildUpdate(1), 1)
+	a.retainUnreadyTimeouts()
+	a.config.Plan.GetService(app).UnreadyTimeout = time.Second
+	for generation, expected := range map[region.Generation]time.Duration{1: 0, 2: time.Second} {
+		if actual := a.getUnreadyTimeout(buildState(generation, region.PhaseUnready).Grant); actual != expected {
+			t.Errorf("unready_timeout of generation %d = %v, expected %v", generation, actual, expected)
+		}
+	}
+}

@@ -236,3 +236,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A renamed machine ran an instance twice](repair-96-renamed-machine.md)
 - [The revocation of an issuer ended the quorum](repair-95-issuer-revocation-ends-quorum.md)
 - [Stopping members counted toward a quorum](scheduler-37-stopping-members.md)
+- [A new unready_timeout stopped a running instance](plans-38-new-unready-timeout.md)

@@ -53,3 +53,16 @@ func (a *attempt) startReadinessTimer() <-chan time.Time {
 
 // GetFirstReadyTimes returns when each adopted grant first became ready, as far as an earlier agent has saved that.
 func (s *Supervisor) GetFirstReadyTimes() map[region.Grant]clock.Instant { return s.firstReadyTimes }
+
+// GetUnreadyTimeouts returns the unready_timeout with which each known grant was launched.
+func (s *Supervisor) GetUnreadyTimeouts() map[region.Grant]time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeouts := map[region.Grant]time.Duration{}
+	for _, a := range s.attempts {
+		if a.hasSpec {
+			timeouts[a.grant] = a.spec.UnreadyTimeout
+		}
+	}
+	return timeouts
+}
