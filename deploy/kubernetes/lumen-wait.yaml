@@ -36,6 +36,11 @@ spec:
     # In a rollout, the revision selects the pod's own readiness probe.
     - name: revision
       expression: "object.metadata.?labels['controller-revision-hash'].orValue(variables.hashSuffix.substring(1))"
+    # A pod with one host port gets only an instance with that port. Of several, the base file may choose any.
+    - name: hostPorts
+      expression: >-
+        object.spec.containers.map(c, c.?ports.orValue([]).filter(p, p.?hostPort.orValue(0) != 0 && p.?protocol.orValue('TCP') == 'TCP' &&
+        !p.?hostIP.orValue('').matches('^(127[.]|::1$)')).map(p, string(p.hostPort)).join(' ')).join(' ').trim()
     - name: lateNodeTaints
       expression: "['node.kubernetes.io/not-ready', 'node.kubernetes.io/unreachable']"
   mutations:
@@ -56,7 +61,8 @@ spec:
               name: 'lumen-wait',
               image: object.spec.containers[0].image,
               imagePullPolicy: 'IfNotPresent',
-              command: ['/.lumen/lumend', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)', '--address=$(LUMEN_POD_IP)', variables.service],
+              command: ['/.lumen/lumend', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)',
+                '--port=' + (variables.hostPorts.matches('^[0-9]+$') ? variables.hostPorts : '0'), '--address=$(LUMEN_POD_IP)', variables.service],
               env: [
                 Object.spec.initContainers.env{name: 'LUMEN_REVISION', value: variables.revision},
                 Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{

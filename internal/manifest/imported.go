@@ -39,6 +39,8 @@ type ImportedService struct {
 	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
 	ReplicaCount int
 	Placements   []Placement
+	// CallsWithPort says that its callers pass the ports of Placements, so they fit no instance with another.
+	CallsWithPort bool
 	// IsUnordered says that the order of Placements means nothing.
 	IsUnordered bool
 	Workload    WorkloadFilter

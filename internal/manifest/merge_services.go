@@ -170,6 +170,12 @@ func (m *merger) placeService(service *Service, merged mergedService) {
 
 func (m *merger) listImportedInstances(merged mergedService) (instances []Instance) {
 	port := parsePort(merged.entry.Get("port"), 0)
+	if placements := merged.imported.Placements; port != 0 && merged.imported.CallsWithPort {
+		if index := slices.IndexFunc(placements, func(placement Placement) bool { return !FitsCallerPort(port, placement.Port) }); index >= 0 {
+			merged.entry.Get("port").Reportf("port is %d, but pods of %s call lumen wait with --port %d, and would never start; remove port, or change their host port",
+				port, merged.imported.Name, placements[index].Port)
+		}
+	}
 	instances = slices.Grow(instances, len(merged.imported.Placements))
 	for _, placement := range merged.imported.Placements {
 		machine, isDeclared := m.machineNames.Find(placement.Machine)

@@ -14,7 +14,8 @@ import (
 type preference uint8
 
 const (
-	preferDeclared preference = iota
+	preferRunningCaller preference = iota // declared and gated: its own scheduler has chosen which duplicate ends
+	preferDeclared
 	preferMoveOrigin
 	preferMoveDestination
 	preferOvertakenOrigin // the manifest declares its destination
@@ -126,6 +127,8 @@ func (s *Successor) matchRows(service region.ServiceID, keys []placementKey, mov
 func (s *Successor) getPreference(id region.InstanceID) preference {
 	row := s.active.Instances[id]
 	switch _, hasLaterRow := s.active.laterRows[id]; {
+	case !row.IsRemoved && s.active.Services[row.Service].Type == manifest.TypeGated && s.hasProcess(id):
+		return preferRunningCaller
 	case !row.IsRemoved:
 		return preferDeclared
 	case row.Port != 0 && s.hasProcess(id):

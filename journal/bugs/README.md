@@ -50,6 +50,13 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An orphaned pod took the service name from its workload](connectors-80-orphaned-pod.md)
 - [A deleted workload hid that of the default namespace](connectors-81-deleted-workload.md)
 - [An approval applied the removal of a dependent](connectors-82-approval-of-dependent.md)
+- [A scale-down removed the gated instance that ran](gated-96-scale-down-removes-running-instance.md)
+- [A pod without an owner took the service of a Deployment](connectors-97-bare-pod.md)
+- [The first annotated pod took the service from its siblings](connectors-95-annotated-pod.md)
+- [A softened edge made other edges soft](connectors-94-softened-edge-softens-others.md)
+- [The agent forgot a live pod](gated-93-live-pod-forgotten.md)
+- [One process counted twice after a rollout](gated-92-ended-caller-counts-twice.md)
+- [A pod got the instance of another host port](gated-91-other-host-port.md)
 - [A unit passed its probe through the listener of another](reading-units-share-port.md)
 - [The agent could not tell a deleted pod from a failing one](reading-pod-existence.md)
 - [A rollout judged all pods by the probe of most](reading-probe-of-each-revision.md)

@@ -60,8 +60,9 @@ def check_revisions(cluster):
     def create_pod(number, revision, path):
         pod = kubernetes.build_pod("web", f"m{number}", number, container=build_container(path), hostNetwork=True)
         pod["metadata"]["labels"] = {"pod-template-hash" if number < 3 else "controller-revision-hash": revision}
-        variables = kubernetes.send_request("POST", "/api/v1/namespaces/shop/pods", pod)["spec"]["initContainers"][0]["env"]
-        return number, path, {variable["name"]: variable["value"] for variable in variables if "value" in variable}
+        container = kubernetes.send_request("POST", "/api/v1/namespaces/shop/pods", pod)["spec"]["initContainers"][0]
+        require("--port=8080" in container["command"], f"the call lacks the host port: {container['command']}")
+        return number, path, {variable["name"]: variable["value"] for variable in container["env"] if "value" in variable}
 
     def start_pod(number, path, environment):
         os.environ.update(environment)

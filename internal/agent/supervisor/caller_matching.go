@@ -170,13 +170,42 @@ func (s *Supervisor) assignCallers() {
 				continue
 			}
 			for _, caller := range s.listSpareCallers(specs[id].ServiceName) {
-				if manifest.FitsCallerPort(specs[id].Port, caller.Port) && isPreferred(id, caller) {
+				if isPreferred(id, caller) && s.fitsRow(id, caller) {
 					s.observedCallers[id] = caller
 					break
 				}
 			}
 		}
 	}
+}
+
+// fitsRow is false if the probe of another instance reaches the same process. One of the two callers may have ended
+// without a notice, and the other would count twice (P1).
+func (s *Supervisor) fitsRow(id region.InstanceID, caller CallerRecord) bool {
+	spec := s.getSpecs()[id]
+	if !manifest.FitsCallerPort(spec.Port, caller.Port) {
+		return false
+	}
+	if caller.Sandbox.Path != "" || isUnitID(caller.ID) || spec.hasProbeVariable("LUMEN_INDEX") || spec.hasProbeVariable("LUMEN_CALLER_ID") {
+		return true
+	}
+	return !slices.ContainsFunc(s.matching.rows, func(row region.InstanceState) bool {
+		other := s.getRowCaller(row)
+		return row.Instance != id && strings.EqualFold(other.Service, caller.Service) &&
+			s.getCallerEndpoint(other, s.getRowSpec(row).Port) == s.getCallerEndpoint(caller, spec.Port)
+	})
+}
+
+func (s *Supervisor) getRowSpec(row region.InstanceState) Spec {
+	spec := s.getSpecs()[row.Instance]
+	if a := s.attempts[row.Instance]; a != nil && row.Phase.IsOpen() {
+		spec.ServiceName, spec.Port = a.spec.ServiceName, a.spec.Port
+	}
+	return spec
+}
+
+func (s *Spec) hasProbeVariable(name string) bool {
+	return s.Probe.Kind == manifest.ProbeExec && strings.Contains(strings.Join(s.Probe.Command, " "), name)
 }
 
 // findShadowedRows returns the instances without a caller whose probe a sibling's process would answer, so that it would count twice.
@@ -191,15 +220,11 @@ func (s *Supervisor) findShadowedRows() map[region.InstanceID]bool {
 			if _, hasCaller := s.observedCallers[row.Instance]; (hasCaller || row.Phase.IsOpen()) != hasProcess {
 				continue
 			}
-			spec := s.getSpecs()[row.Instance]
-			if a := s.attempts[row.Instance]; a != nil && row.Phase.IsOpen() {
-				spec.ServiceName, spec.Port = a.spec.ServiceName, a.spec.Port
-			}
+			spec := s.getRowSpec(row)
 			target := probeTarget{strings.ToLower(spec.ServiceName), spec.Port}
 			isShadowed[row.Instance] = !hasProcess && isTaken[target]
 			// Declared instances without a port share no endpoint, and an exec probe can tell them apart by LUMEN_INDEX.
-			usesIndex := spec.Probe.Kind == manifest.ProbeExec && strings.Contains(strings.Join(spec.Probe.Command, " "), "LUMEN_INDEX")
-			if spec.Port != 0 || !usesIndex || row.Instance.IsReplacement() {
+			if spec.Port != 0 || !spec.hasProbeVariable("LUMEN_INDEX") || row.Instance.IsReplacement() {
 				isTaken[target] = true
 			}
 		}
@@ -241,7 +266,7 @@ func (s *Supervisor) listCandidates(service string) (candidates []*attempt) {
 }
 
 func (s *Supervisor) findFittingRow(ids []region.InstanceID, caller CallerRecord) int {
-	return slices.IndexFunc(ids, func(id region.InstanceID) bool { return manifest.FitsCallerPort(s.getSpecs()[id].Port, caller.Port) })
+	return slices.IndexFunc(ids, func(id region.InstanceID) bool { return s.fitsRow(id, caller) })
 }
 
 func (s *Supervisor) startSearches() {

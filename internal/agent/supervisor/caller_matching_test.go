@@ -270,3 +270,20 @@ func TestKnownInstanceWithoutPortOrCallerIsNotProbedBesideASibling(t *testing.T)
 	defer m.mutex.Unlock()
 	testsupport.ExpectKnownIssue(t, m.matching.isShadowed[1], "the second instance is not probed")
 }
+
+// P1
+func TestTwoCallersWithOneProbeTargetGetOneInstance(t *testing.T) {
+	t.Parallel()
+	for second, expected := range map[CallerRecord]string{
+		{Service: "db", ID: "b"}: "", {Service: "db", ID: "b", Address: podAddress}: "b", {Service: "db", ID: "db@b.service"}: "db@b.service",
+	} {
+		m := newTestMachine(t, newPodSpec(5432), newPodSpec(5432))
+		m.reopen()
+		m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseIdle), buildRow(1, region.PhaseIdle)})
+		m.NotePassedCaller(CallerRecord{Service: "db", ID: "a"})
+		m.NotePassedCaller(second)
+		if actual := m.getObservedID(1); actual != expected {
+			t.Errorf("after the call of %+v, the caller ID of instance 1 = %q, expected %q", second, actual, expected)
+		}
+	}
+}

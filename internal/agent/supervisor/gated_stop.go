@@ -45,9 +45,11 @@ func (a *attempt) cancelAtRestart(ctx context.Context, timeout time.Duration) (c
 	return ctx, cancel
 }
 
-// isSystemdUnit reports whether the caller has the ID that lumen-wait.conf gives it.
+// isUnitID reports whether a caller has the ID that lumen-wait.conf gives it.
+func isUnitID(id string) bool { return strings.HasSuffix(id, ".service") }
+
 func (a *attempt) isSystemdUnit() bool {
-	return strings.HasSuffix(a.gated.callerID, ".service") && isSystemdRunning()
+	return isUnitID(a.gated.callerID) && isSystemdRunning()
 }
 
 func isSystemdRunning() bool {

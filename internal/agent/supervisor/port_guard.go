@@ -17,8 +17,12 @@ import (
 // sockets than these closes them together.
 type foreignListeners [8]probe.SocketInode
 
+func (s *Supervisor) getCallerEndpoint(caller CallerRecord, declaredPort uint16) netip.AddrPort {
+	return netip.AddrPortFrom(cmp.Or(caller.Address, s.config.Address), cmp.Or(caller.Port, declaredPort))
+}
+
 func (a *attempt) getEndpoint() netip.AddrPort {
-	return netip.AddrPortFrom(cmp.Or(a.record.Caller.Address, a.supervisor.config.Address), cmp.Or(a.record.Caller.Port, a.spec.Port))
+	return a.supervisor.getCallerEndpoint(a.record.Caller, a.spec.Port)
 }
 
 func (a *attempt) getProbeEndpoint() netip.AddrPort {

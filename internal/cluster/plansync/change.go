@@ -39,7 +39,7 @@ func buildChange(imported *manifest.Import, basePath string) (declared *manifest
 	return declared, change, err
 }
 
-// softenNewCycles makes each hard edge within a component soft, unless it is established. Otherwise one
+// softenNewCycles makes each hard edge that closes a cycle soft, unless it is established. Otherwise one
 // annotation could keep all that depends on the cycle from starting.
 func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, components []analysis.CycleComponent) error {
 	isNewHardEdge := func(edge manifest.Dependency, formerEdges []manifest.Dependency) bool {
@@ -62,6 +62,7 @@ func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, com
 	for _, service := range imported.Services {
 		formerHardTargets[service.Name] = service.FormerHardTargets
 	}
+	var newEdges, formerSoftEdges []declaredEdge
 	for id := range declared.Services {
 		service := &declared.Services[id]
 		number, former := componentNumbers[service.Name], cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{})
@@ -69,11 +70,39 @@ func softenNewCycles(imported *manifest.Import, declared *manifest.Manifest, com
 			if target := getTargetName(declared, edge); number != 0 && componentNumbers[target] == number && isNewHardEdge(edge, former.DependsOn) &&
 				!slices.Contains(formerHardTargets[service.Name], strings.ToLower(target)) {
 				service.DependsOn[index].Soft = true
-				imported.SetAsidef(edge.Position, "%s -> %s: made soft, because it would close a cycle of hard edges", service.Name, target)
+				found := declaredEdge{&service.DependsOn[index], region.ServiceID(id)}
+				if slices.ContainsFunc(former.DependsOn, func(edge manifest.Dependency) bool {
+					return strings.EqualFold(getTargetName(imported.Previous, edge), target)
+				}) {
+					formerSoftEdges = append(formerSoftEdges, found)
+				} else {
+					newEdges = append(newEdges, found)
+				}
 			}
 		}
 	}
+	// An edge that is already soft comes last, so that it costs no other edge its kind.
+	for _, edge := range append(newEdges, formerSoftEdges...) {
+		name := declared.Services[edge.dependent].Name
+		edge.Soft = edge.Service == manifest.OrchestratorID || components[componentNumbers[name]-1].ThroughOrchestrator ||
+			hasHardPath(declared, edge.Service, edge.dependent, map[region.ServiceID]bool{manifest.OrchestratorID: true})
+		if edge.Soft {
+			imported.SetAsidef(edge.Position, "%s -> %s: made soft, because it would close a cycle of hard edges", name, getTargetName(declared, *edge.Dependency))
+		}
+	}
 	return nil
+}
+
+type declaredEdge struct {
+	*manifest.Dependency
+	dependent region.ServiceID
+}
+
+func hasHardPath(declared *manifest.Manifest, from, to region.ServiceID, isVisited map[region.ServiceID]bool) bool {
+	isVisited[from] = true
+	return from == to || slices.ContainsFunc(declared.Services[from].DependsOn, func(edge manifest.Dependency) bool {
+		return !edge.Soft && !isVisited[edge.Service] && hasHardPath(declared, edge.Service, to, isVisited)
+	})
 }
 
 func getTargetName(declared *manifest.Manifest, edge manifest.Dependency) string {

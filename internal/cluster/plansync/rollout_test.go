@@ -2,6 +2,7 @@ package plansync
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
@@ -54,4 +55,45 @@ func TestEachRevisionOfARolloutHasItsOwnProbe(t *testing.T) {
 			}
 		}
 	}
+}
+
+// P1
+func TestSoftenedEdgeSoftensNoOther(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildPod("db", 1, "n1", "depends-on=web"))
+	r.expectPlan("", "db -> web: made soft")
+	r.PutItem(buildPod("web", 2, "n2", "depends-on=db,queue"))
+	r.PutItem(buildPod("queue", 1, "n2", "depends-on=db"))
+	r.expectPlan("n1@a n2@b db(1 n1 ~web) queue(1 n2 >db) web(1 n1 n2 >db >queue)", "db -> web: made soft")
+}
+
+// buildAdmittedPod returns web-1 as the admission policy changes it.
+func buildAdmittedPod() (kubernetes.Kind, kubernetes.Item) {
+	return convertObject(kubernetes.KindPod, `{"metadata": {"name": "web-1", "creationTimestamp": "2026-01-01T00:01:00Z", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
+		"spec": {"nodeName": "n1", "containers": [{"ports": [{"containerPort": 80, "hostPort": 8001}]}],
+		"initContainers": [{"name": "lumen-wait", "command": ["lumend", "wait", "--port=8001", "--address=10.1.0.1", "web"]}]}}`)
+}
+
+// P1
+func TestAnnotatedPodSharesTheServiceForWhichItsSiblingsWait(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildAdmittedPod())
+	r.PutItem(buildPod("web", 2, "n2", "depends-on=db", "service=web"))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)")
+}
+
+func TestBasePortThatNoCallerFitsIsRefused(t *testing.T) {
+	r := newShopRegion(t, "services: [{name: web, port: 8002}]")
+	r.PutItem(buildAdmittedPod())
+	const expected = "call lumen wait with --port 8001"
+	if _, _, err := r.buildChange(); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("error = %v, expected %q", err, expected)
+	}
+}
+
+// P1
+func TestPodWithoutOwnerTakesNoServiceFromAController(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "db"}, "spec": {"nodeName": "n2"}}`))
+	r.expectPlan("n1@a n2@b db(40 n1) db_pod(1 n2) web(1 n1 n2 >db)", "is named db_pod")
 }

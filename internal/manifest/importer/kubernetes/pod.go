@@ -45,6 +45,8 @@ type podTemplate struct {
 	revision    string // with which the pod calls lumen wait
 	isStatic    bool
 	hasOrdinals bool
+	// isCaller means that it has the init container of the admission policy, and callsWithPort that this passes its host port.
+	isCaller, callsWithPort bool
 	// replace does not consider the pod's claims.
 	replace manifest.ReplacePolicy
 }
@@ -83,14 +85,26 @@ func (o Options) findWorkload(object *Object, controller ownerReference) workloa
 	return key
 }
 
-// findCalledService returns the service for which the init container of the admission policy waits, or "".
-func findCalledService(object *Object) string {
+// findWaitCommand returns that of the admission policy's init container, or nil.
+func findWaitCommand(object *Object) []string {
 	for _, c := range object.Spec.InitContainers {
 		if count := len(c.Command); c.Name == "lumen-wait" && count > 2 && c.Command[1] == "wait" && strings.HasPrefix(c.Command[count-2], "--address=") {
-			return strings.ReplaceAll(c.Command[count-1], "$(LUMEN_POD)", object.Metadata.Name)
+			return c.Command
 		}
 	}
+	return nil
+}
+
+// findCalledService returns the service for which the pod waits, or "".
+func findCalledService(object *Object) string {
+	if command := findWaitCommand(object); command != nil {
+		return strings.ReplaceAll(command[len(command)-1], "$(LUMEN_POD)", object.Metadata.Name)
+	}
 	return ""
+}
+
+func hasPortArgument(command []string) bool {
+	return slices.ContainsFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--port=") && argument != "--port=0" })
 }
 
 // findRevision returns the revision that the admission policy has given the init container, or "".
@@ -113,6 +127,7 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
 			probe: translateProbe(object), revision: findRevision(object),
+			isCaller: findCalledService(object) != "", callsWithPort: hasPortArgument(findWaitCommand(object)),
 			isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),

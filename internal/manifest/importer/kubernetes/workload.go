@@ -194,9 +194,10 @@ func (w *workload) mergePods(other *workload) {
 }
 
 // nameWorkloads returns them sorted. It merges one of calledKind, such as an orphaned pod, into the workload that has its name.
+// So it does with pods that wait for the name which an annotation gives others, as in a rollout that adds the annotation.
 func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*workload) {
-	// A StatefulSet keeps a contested name, since data may be stored under it.
-	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1, calledKind: 1}
+	// A StatefulSet keeps a contested name, since data may be stored under it. A single pod may be a client, as of kubectl run.
+	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1, string(KindPod): 1, calledKind: 2}
 	slices.SortFunc(workloads, func(a, b *workload) int {
 		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace),
 			strings.Compare(a.selection, b.selection))
@@ -204,7 +205,9 @@ func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*w
 	byName := map[string]*workload{}
 	for _, found := range workloads {
 		name := found.formatName()
-		if holder := byName[name]; found.kind == calledKind && holder != nil && !holder.isStatic && holder.selection == found.selection {
+		if holder := byName[name]; holder != nil && !holder.isStatic && holder.selection == found.selection &&
+			(found.kind == calledKind || found.isCaller && holder.kind == annotatedKind && holder.namespace == found.namespace) {
+			holder.hasOrdinals = holder.hasOrdinals && !found.hasOrdinals // two parts of a StatefulSet are not in the order of its ordinals
 			holder.mergePods(found)
 			continue
 		}
