@@ -287,3 +287,16 @@ func TestTwoCallersWithOneProbeTargetGetOneInstance(t *testing.T) {
 		}
 	}
 }
+
+// The call of a pod with several host ports names none.
+func TestKnownPodWithSeveralHostPortsIsReadyAtAnyPort(t *testing.T) {
+	t.Parallel()
+	caller, probePort := listenAsPod(t, "db-0")
+	spec := newPodSpec(1)
+	spec.Probe.Port = probePort
+	m := newTestMachine(t, spec)
+	m.reopen()
+	r := m.newRecord(region.Grant{}, region.PhaseIdle)
+	r.Caller = caller
+	testsupport.ExpectKnownIssue(t, m.newAttempt(r).checkReadiness(t.Context(), &portGuard{}, 0) == nil, "the instance is ready, although nothing listens on its port")
+}

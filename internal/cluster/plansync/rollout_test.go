@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestMalformedAnnotationKeepsTheFormerEdges(t *testing.T) {
@@ -96,4 +97,11 @@ func TestPodWithoutOwnerTakesNoServiceFromAController(t *testing.T) {
 	r := newShopRegion(t, "")
 	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "db"}, "spec": {"nodeName": "n2"}}`))
 	r.expectPlan("n1@a n2@b db(40 n1) db_pod(1 n2) web(1 n1 n2 >db)", "is named db_pod")
+}
+
+func TestKnownNewStatefulSetTakesTheNameOfADeployment(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "db-0", "ownerReferences": [{"kind": "StatefulSet", "name": "db"}]}, "spec": {"nodeName": "n2"}}`))
+	r.expectPlan("", "because another has its name")
+	testsupport.ExpectKnownIssue(t, strings.Contains(formatDeclarations(r.active), "db_replicaset"), "the established workload is renamed, and loses its dependents")
 }
