@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -100,4 +101,32 @@ func (s *State) carryCharges(
 			return s.hasOpenGrant(id) && s.instances[id].Generation < charge.endGeneration
 		})
 	})
+}
+
+// SumFormerSteadyDraws returns, by domain, what the open grants of earlier plans hold permanently beyond the steady draw that the
+// active plan admits for them, or nil if that is nothing. It omits the grants that a stop or an outage ends, and visits every instance.
+func (s *State) SumFormerSteadyDraws() (draws []region.Milliwatts) {
+	draws = make([]region.Milliwatts, len(s.plan.Domains))
+	for index, placement := range s.plan.Instances {
+		record, service := s.instances[index], &s.plan.Services[placement.Service]
+		isAdmitted := !placement.IsRemoved && service.Admission == plan.Admitted
+		if isAdmitted && len(s.plans.formerWatts)+len(s.plans.formerDomains) == 0 ||
+			!record.Phase.IsOpen() || record.IsHeld() || record.IsStopping() || service.Type == manifest.TypeOneshot || s.IsSilentSinceOutage(placement.Machine) {
+			continue
+		}
+		_, formerDomain := s.getGrantCharge(region.InstanceID(index))
+		formerWatts := s.plans.formerWatts.find(describeWatts(s.plan, uint32(placement.Service)), record.Generation).runWatts
+		for _, domain := range s.plan.Domains[formerDomain].Path {
+			draws[domain] += formerWatts
+		}
+		if isAdmitted {
+			for _, domain := range s.plan.GetDomainPath(placement.Machine) {
+				draws[domain] -= service.GetSteadyWatts()
+			}
+		}
+	}
+	if !slices.ContainsFunc(draws, func(watts region.Milliwatts) bool { return watts > 0 }) {
+		return nil
+	}
+	return column.Map(draws, func(watts region.Milliwatts) region.Milliwatts { return max(0, watts) })
 }

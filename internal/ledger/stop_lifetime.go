@@ -19,6 +19,7 @@ type stopRecords struct {
 	instanceIndexes []region.LedgerIndex
 	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
 	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
+	hadPower        []bool             // by instance: HadPowerAtStop. A missing row is false.
 }
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
@@ -49,6 +50,7 @@ func (s *State) holdInstance(id region.InstanceID) {
 	s.setHold(id, s.GetInstance(id).Hold|HoldGrants)
 	if s.HasRules(Version3) {
 		s.setStopIndex(id, s.index)
+		s.recordPowerAtStop(id)
 	}
 	s.stops.isOutdated = true
 }
@@ -85,6 +87,9 @@ func (s *State) startMachines(started target.Target) {
 func (s *State) endStopsOfFormerBoot(id region.MachineID, formerBootIndex region.LedgerIndex) {
 	loss, _ := s.machines[id].findLastLoss()
 	s.endStopsBefore(id, max(loss.Index, formerBootIndex, s.stopRecords.expiryIndex))
+	for _, instance := range s.plan.ListHostedInstances(id) {
+		s.setHadPower(instance, false)
+	}
 }
 
 func (s *State) endStopsBefore(machine region.MachineID, endIndex region.LedgerIndex) {
@@ -183,6 +188,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		return
 	}
 	carried.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
+	carried.stopRecords.hadPower = slices.Clone(s.stopRecords.hadPower)
 	hasNoOrder := map[region.InstanceID]bool{}
 	for _, id := range reused {
 		hasNoOrder[id] = true
@@ -220,6 +226,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 			record.Hold, index = record.Hold|HoldGrants, machineIndex
 		}
 		carried.setStopIndex(id, index)
+		carried.setHadPower(id, isHeld(origin) && s.plan.IsDeclared(origin) && s.HadPowerAtStop(origin))
 	}
 }
 
@@ -276,10 +283,10 @@ func (s *State) migrateControls() {
 }
 
 func (r *stopRecords) encode() *lumenpb.StopRecords {
-	if r.instanceIndexes == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
+	if r.instanceIndexes == nil && r.hadPower == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
 		return nil
 	}
-	return &lumenpb.StopRecords{InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex)}
+	return &lumenpb.StopRecords{InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex), HadPower: r.hadPower}
 }
 
 func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
@@ -287,5 +294,6 @@ func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
 	if indexes := message.GetInstanceIndexes(); len(indexes) > 0 {
 		decoded.instanceIndexes = column.Convert[region.LedgerIndex](indexes)
 	}
+	decoded.hadPower = message.GetHadPower()
 	return decoded
 }

@@ -65,6 +65,7 @@ func (s *Scheduler) observeStability(now clock.Instant, id region.InstanceID, re
 	resets := &s.retries.resets
 	if record.Failures == 0 {
 		delete(resets.due, id)
+		delete(s.yield.resettableExits, id)
 	}
 	if record.Failures == 0 || !isReady {
 		delete(resets.stableTimes, id)
@@ -77,8 +78,16 @@ func (s *Scheduler) observeStability(now clock.Instant, id region.InstanceID, re
 func (s *Scheduler) observeEarlyExits(now clock.Instant, grants []region.Grant) {
 	for _, grant := range grants {
 		if !s.state.GetPlacement(grant.Instance).IsRemoved {
-			s.retries.resets.earlyExits.Push(now, earlyExit{grant, now.Add(dependencyLossDelay)})
+			s.trackEarlyExit(now, earlyExit{grant, now.Add(dependencyLossDelay)})
 		}
+	}
+}
+
+func (s *Scheduler) trackEarlyExit(now clock.Instant, exit earlyExit) {
+	s.retries.resets.earlyExits.Push(now, exit)
+	if id := exit.Instance; !id.IsReplacement() && s.state.GetInstance(id).IsExhausted(s.plan.GetService(id).MaxAttempts) {
+		s.yield.resettableExits[id] = max(s.yield.resettableExits[id], exit.Generation)
+		s.requestRebuild(now)
 	}
 }
 
@@ -98,6 +107,9 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 			resets.due[exit.Instance] = struct{}{}
 		case now < exit.lastCheckTime:
 			resets.earlyExits.Push(now.Add(dependencyCheckInterval), exit)
+		case s.yield.resettableExits[exit.Instance] == exit.Generation:
+			delete(s.yield.resettableExits, exit.Instance)
+			s.requestRebuild(now)
 		}
 	}
 }

@@ -172,7 +172,7 @@ func (s *Scheduler) inheritResetTimers(now clock.Instant, t *Timers) {
 		}
 	}
 	for _, exit := range t.earlyExitEnds {
-		resets.earlyExits.Push(now, earlyExit{exit.Grant, exit.time})
+		s.trackEarlyExit(now, earlyExit{exit.Grant, exit.time})
 	}
 	for _, grant := range t.dueResets {
 		if id := grant.Instance; s.isLatestGrant(grant) && s.state.GetInstance(id).Failures > 0 && !s.state.GetPlacement(id).IsRemoved {

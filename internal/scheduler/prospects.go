@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -14,14 +15,22 @@ type prospect uint8
 
 const (
 	startExpected prospect = iota
-	// startDeferred is a stop order for an instance that has not failed. Its run_watts stay reserved, and no surge.
+	// startDoubtful is a crash loop at maxBackoff. An outlook resolves it to startUnlikely if a higher priority waits in
+	// one of its tight domains, and otherwise to startExpected.
+	startDoubtful
+	// startDeferred is a stop order. Its run_watts stay reserved, and no surge.
 	startDeferred
-	// startUnlikely is a crash loop for which isCrashLoopYielding holds.
+	// startUnlikely is a crash loop that has also outlasted replace_after. A start that has yielded may never fit again.
 	startUnlikely
-	// startImpossible needs an operator or a reboot: max_attempts are used, it is held after downtime, it was stopped while failing, or its group exceeds a start limit.
+	// startUnlikelyDeferred is startUnlikely with a stop order.
+	startUnlikelyDeferred
+	// startImpossible needs an operator or a reboot: max_attempts are used, it is held after downtime, or its group exceeds a start limit.
 	startImpossible
 	prospectCount
 )
+
+func (p prospect) isDeferred() bool { return p == startDeferred || p == startUnlikelyDeferred }
+func (p prospect) isUnlikely() bool { return p == startUnlikely || p == startUnlikelyDeferred }
 
 // judgeRecord returns the prospect of an instance without its dependencies and its group.
 func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
@@ -33,29 +42,61 @@ func judgeRecord(state *ledger.State, id region.InstanceID) prospect {
 	case record.IsExhausted(state.Plan().GetService(id).MaxAttempts) || record.Phase == region.PhaseIdle && record.IsHeldAfterDowntime():
 		return startImpossible
 	case record.Phase == region.PhaseIdle && record.IsHeld():
-		if record.Failures > 0 {
-			return startImpossible
+		if judgeFailures(state.Plan(), record) == startUnlikely {
+			return startUnlikelyDeferred
 		}
 		return startDeferred
-	case isCrashLoopYielding(state, state.Plan().GetService(id), record):
-		return startUnlikely
 	default:
-		return startExpected
+		return judgeFailures(state.Plan(), record)
 	}
 }
 
-// isCrashLoopYielding holds from maxBackoff on while a higher priority is unserved. Otherwise the fault gets replace_after
-// to pass, like a machine that has not booted, because a start that has yielded may never fit again.
-func isCrashLoopYielding(state *ledger.State, service *plan.Service, record ledger.Instance) bool {
+// judgeFailures measures the duration of a crash loop by its attempts, so that a failover does not restart it.
+func judgeFailures(compiled *plan.Plan, record ledger.Instance) prospect {
 	hasMaxBackoff := func(failureCount int) bool {
 		return failureCount > 0 && computeBackoff(uint16(failureCount)) == maxBackoff
 	}
-	compiled := state.Plan()
-	isUnservedAbove := func(id region.ServiceID) bool {
-		return compiled.Services[id].EffectivePriority < service.EffectivePriority && !state.ReadySet().IsServiceReady(id)
+	switch {
+	case record.Phase.IsReady() || !hasMaxBackoff(int(record.Failures)):
+		return startExpected
+	case hasMaxBackoff(int(record.Failures) - int(compiled.ReplaceAfter/maxBackoff)):
+		return startUnlikely
+	default:
+		return startDoubtful
 	}
-	return hasMaxBackoff(int(record.Failures)-int(compiled.ReplaceAfter/maxBackoff)) ||
-		hasMaxBackoff(int(record.Failures)) && slices.ContainsFunc(compiled.Order, isUnservedAbove)
+}
+
+// findWaitingPriorities returns, by domain, the highest priority of an unserved service with an instance there that waits
+// only for capacity, or priorityCount. It visits every instance.
+func findWaitingPriorities(state *ledger.State) []int {
+	compiled := state.Plan()
+	priorities := slices.Repeat([]int{priorityCount}, len(compiled.Domains))
+	for _, id := range compiled.Order {
+		if state.ReadySet().IsServiceReady(id) || state.CheckGate(id).Reason != ledger.ReasonNone {
+			continue
+		}
+		for _, instance := range compiled.Services[id].Instances {
+			machine := compiled.Instances[instance].Machine
+			if state.GetInstance(instance).Phase != region.PhaseIdle || !state.ReadySet().IsConfirmed(machine) || judgeRecord(state, instance) != startExpected {
+				continue
+			}
+			for _, domain := range compiled.GetDomainPath(machine) {
+				priorities[domain] = min(priorities[domain], compiled.Services[id].EffectivePriority)
+			}
+		}
+	}
+	return priorities
+}
+
+// buildContentionFilter returns a function that reports whether a higher priority waits in a tight domain of an instance.
+func buildContentionFilter(state *ledger.State, tightCapacities map[region.DomainID]region.Milliwatts) func(region.InstanceID) bool {
+	compiled, getPriorities := state.Plan(), sync.OnceValue(func() []int { return findWaitingPriorities(state) })
+	return func(id region.InstanceID) bool {
+		return slices.ContainsFunc(compiled.GetDomainPath(compiled.Instances[id].Machine), func(domain region.DomainID) bool {
+			_, isTight := tightCapacities[domain]
+			return isTight && getPriorities()[domain] < compiled.GetService(id).EffectivePriority
+		})
+	}
 }
 
 // prospects passes the prospect of each instance on to its hard dependents. It is valid until the state changes.
@@ -64,10 +105,12 @@ type prospects struct {
 	gates, services map[region.ServiceID]prospect
 	worstInstances  map[region.ServiceID]prospect // spares most services their entries in localServices
 	localServices   map[localService]prospect
+	isContended     func(region.InstanceID) bool            // nil outside an outlook
+	resettableExits map[region.InstanceID]region.Generation // likewise
 }
 
 func newProspects(state *ledger.State) *prospects {
-	return &prospects{state, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[localService]prospect{}}
+	return &prospects{state, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[region.ServiceID]prospect{}, map[localService]prospect{}, nil, nil}
 }
 
 func getCached[K comparable](cache map[K]prospect, key K, compute func(K) prospect) prospect {
@@ -81,7 +124,18 @@ func getCached[K comparable](cache map[K]prospect, key K, compute func(K) prospe
 
 // judgeInstance takes a declared instance.
 func (p *prospects) judgeInstance(id region.InstanceID) prospect {
+	judged := p.judgeWithDependencies(id)
+	if judged == startDoubtful && p.isContended != nil && p.isContended(id) {
+		return startUnlikely
+	}
+	return judged
+}
+
+func (p *prospects) judgeWithDependencies(id region.InstanceID) prospect {
 	compiled, worst := p.state.Plan(), judgeRecord(p.state, id)
+	if p.resettableExits[id] != 0 && !p.state.GetInstance(id).HasGrantHold() {
+		worst = startExpected
+	}
 	placement := compiled.Instances[id]
 	if p.state.GetInstance(id).Phase != region.PhaseIdle && p.state.ReadySet().IsConfirmed(placement.Machine) {
 		return worst
@@ -131,12 +185,10 @@ func (p *prospects) judgeService(id region.ServiceID) prospect {
 		for _, replacement := range p.state.ListServiceReplacements(id) {
 			switch record := p.state.GetInstance(replacement); {
 			case record.IsExhausted(service.MaxAttempts) || record.IsHeld():
-			case isCrashLoopYielding(p.state, service, record):
-				counts[startUnlikely]++
 			case record.Phase == region.PhaseIdle:
-				counts[getCached(p.gates, id, p.judgeGate)]++
+				counts[max(judgeFailures(p.state.Plan(), record), getCached(p.gates, id, p.judgeGate))]++
 			default:
-				counts[startExpected]++
+				counts[judgeFailures(p.state.Plan(), record)]++
 			}
 		}
 		for _, instance := range service.Instances {

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func (l *testLeader) controlService(action ledger.Action, name string) {
 
 // batch fits only ahead of auth.
 func TestStoppedInstanceKeepsNoSurgeUntilItIsStarted(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: batch, start_watts: 90, run_watts: 5, machines: [m1]}
   - {name: auth, start_watts: 30, run_watts: 20, machines: [m2]}`)
 	l.controlService(ledger.ActionStop, "batch")
@@ -30,7 +29,7 @@ func TestStoppedInstanceKeepsNoSurgeUntilItIsStarted(t *testing.T) {
 
 // A large region spaces its rebuilds by seconds, and auth must not use that time to take the room of batch.
 func TestNoPassPrecedesTheRebuildAfterAHoldEnds(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: batch, start_watts: 90, run_watts: 5, machines: [m1]}
   - {name: auth, start_watts: 30, run_watts: 20, machines: [m2]}`)
 	l.controlService(ledger.ActionStop, "batch")
@@ -90,7 +89,7 @@ func TestSoftEdgeToAnUnheardMachineTimesOut(t *testing.T) {
 
 // Once db/0 is back, api would become ready and lock out db/1.
 func TestObstructingStartIsNotPreemptedInAPause(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: db, min_ready: 1, start_watts: 70, run_watts: 20, machines: [m1, m1]}
   - {name: api, depends_on: [db], start_watts: 20, run_watts: 20, machines: [m2]}`)
 	for range 2 {
@@ -119,7 +118,7 @@ func TestObstructingStartIsNotPreemptedInAPause(t *testing.T) {
 // CT4
 func TestStoppedInstanceKeepsItsRunWatts(t *testing.T) {
 	for _, priority := range []string{"0", "4"} {
-		l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+		l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: db, priority: 0, start_watts: 60, run_watts: 60, machines: [m1]}
   - {name: extra, priority: `+priority+`, start_watts: 61, run_watts: 61, machines: [m2]}`)
 		l.expectStarting(startCounts{"db": 1})
@@ -136,7 +135,7 @@ func TestStoppedInstanceKeepsItsRunWatts(t *testing.T) {
 
 func TestWaitForAPredecessorKeepsTheReservation(t *testing.T) {
 	formatRegion := func(port, addedService string) string {
-		return strings.Replace(fiveMachines, "1000", "100", 1) + `services:
+		return hundredWatts + `services:
   - {name: db, priority: 0, start_watts: 90, run_watts: 10, machines: [m1], port: ` + port + "}\n" + addedService
 	}
 	l := newTestLeader(t, PolicyDefault, formatRegion("5000", ""))
@@ -152,7 +151,7 @@ func TestWaitForAPredecessorKeepsTheReservation(t *testing.T) {
 
 // db fits only ahead of cache.
 func TestCrashLoopYieldsToItsPriorityOnlyAfterReplaceAfter(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: db, start_watts: 90, run_watts: 10, machines: [m1]}
   - {name: cache, start_watts: 20, run_watts: 20, machines: [m2]}`)
 	for range 7 + l.plan.ReplaceAfter/maxBackoff {
@@ -164,10 +163,42 @@ func TestCrashLoopYieldsToItsPriorityOnlyAfterReplaceAfter(t *testing.T) {
 }
 
 func TestStoppedInstanceThatCannotFitKeepsNoRunWatts(t *testing.T) {
-	l := newTestLeader(t, PolicyDefault, strings.Replace(fiveMachines, "1000", "100", 1)+`services:
+	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: base, priority: 0, start_watts: 20, run_watts: 20, machines: [m3]}
   - {name: big, priority: 0, start_watts: 90, run_watts: 60, depends_on: [base], machines: [m1]}
   - {name: batch, priority: 4, start_watts: 60, run_watts: 60, machines: [m2]}`)
 	l.controlService(ledger.ActionStop, "big")
 	l.expectStarting(startCounts{"base": 1, "batch": 1})
+}
+
+// IN11
+func TestLastAttemptKeepsItsReservationWhileItsExitMayBeExcused(t *testing.T) {
+	for _, expected := range []string{"api", "batch"} {
+		l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
+  - {name: db, priority: 0, start_watts: 10, run_watts: 10, machines: [m1]}
+  - {name: api, priority: 0, max_attempts: 1, start_watts: 60, run_watts: 60, depends_on: [db], machines: [m1]}
+  - {name: batch, priority: 4, start_watts: 60, run_watts: 60, machines: [m2]}`)
+		l.finishSoleStarts("db", "api")
+		l.reportInstance(regiontest.FindInstance(l.plan, "api/0"), region.PhaseExitedEarly)
+		l.expectStarting(startCounts{})
+		if expected == "api" {
+			l.reportInstance(regiontest.FindInstance(l.plan, "db/0"), region.PhaseExitedAfterReady)
+			l.finishSoleStarts("db")
+		}
+		l.advanceTime(dependencyLossDelay)
+		l.expectStarting(startCounts{expected: 1})
+	}
+}
+
+// SC1. Beside the 40 W of old, db fits only ahead of batch.
+func TestSequenceFitsBesideTheGrantsOfAnEarlierPlan(t *testing.T) {
+	for _, keptService := range []string{"", "\n  - {name: old, start_watts: 1, run_watts: 1, machines: [m1]}"} {
+		l := newTestLeader(t, PolicyDefault, hundredWatts+"services: [{name: old, start_watts: 40, run_watts: 40, machines: [m1]}]")
+		l.finishSoleStarts("old")
+		l.activatePlan(hundredWatts+`services:
+  - {name: setup, start_watts: 0, machines: [m1]}
+  - {name: db, priority: 0, start_watts: 55, run_watts: 10, depends_on: [setup], machines: [m1]}
+  - {name: batch, priority: 4, start_watts: 20, run_watts: 20, machines: [m2]}`+keptService, ledger.PlanActivation{})
+		l.finishSoleStarts("setup", "db", "batch")
+	}
 }

@@ -28,7 +28,7 @@ type replacer struct {
 	short        bitset.BitSet // it lacks replacements, and the next round of placement tries it
 	waiting      bitset.BitSet // it has replacements to grant
 	needs        map[region.ServiceID]replacementNeed
-	recountTimes map[region.ServiceID]clock.Instant // of countMissingInstances
+	recountTimes map[region.ServiceID]clock.Instant // of scheduleRecount
 
 	nextRoundTime clock.Instant
 	nextDomain    region.DomainID     // where the rotation of placements continues
@@ -228,6 +228,8 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 				current.missingCount++
 			}
 		case !s.state.CanRetire(id):
+		case cause == lostByFailure && s.awaitsSlot(id):
+			s.scheduleRecount(now, serviceID)
 		case !s.isStillPossible(id):
 			unneeded = append(unneeded, id)
 		case cause == lostByFailure:
@@ -301,7 +303,11 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	case ledger.ReasonGeneration:
 		s.retries.hasAwaitingReplacement = true
 	case ledger.ReasonNotAdmitted:
-		r.commands.Retirements = append(r.commands.Retirements, id)
+		if s.limitsReplacements(id) {
+			s.scheduleRecount(now, s.plan.GetServiceID(id))
+		} else {
+			r.commands.Retirements = append(r.commands.Retirements, id)
+		}
 	case ledger.ReasonLocalDependency, ledger.ReasonMachineLimit:
 		leavesHost := s.isHostBlocked(now, s.state.GetPlacement(id).Machine, s.plan.GetServiceID(id)) || s.tryLeaveHost(now, id)
 		if leavesHost {

@@ -19,16 +19,60 @@ func (s *Scheduler) countMissingInstances(now clock.Instant, id region.ServiceID
 		return missingCount
 	}
 	// Budgets and other services decide isStalled too, so the count is repeated while the service is below min_ready.
-	if now >= r.recountTimes[id] && !s.isUntimed {
-		r.recountTimes[id] = now.Add(getMaxPlacementDelay(s.speed))
-		r.timers.Push(r.recountTimes[id], id)
-	}
+	s.scheduleRecount(now, id)
 	for _, instance := range service.Instances {
 		if s.instances[instance].loss == notLost && s.isStalled(instance) {
 			missingCount++
 		}
 	}
 	return min(missingCount, lostCount)
+}
+
+// scheduleRecount has the need of a service judged again, for a need that rests on other services.
+func (s *Scheduler) scheduleRecount(now clock.Instant, id region.ServiceID) {
+	if r := &s.replacer; now >= r.recountTimes[id] && !s.isUntimed {
+		r.recountTimes[id] = now.Add(getMaxPlacementDelay(s.speed))
+		r.timers.Push(r.recountTimes[id], id)
+	}
+}
+
+// awaitsSlot reports whether a failed, idle replacement stays although another has its slot. A successor would have no failed
+// attempts, and would take the slot back after the other's next failure.
+func (s *Scheduler) awaitsSlot(id region.InstanceID) bool {
+	host, original := s.state.GetPlacement(id).Machine, id.Original()
+	if s.state.HasFreeSlot(host) || !s.limitsReplacements(id) || !s.state.MayReplace(original) || s.instances[original].loss == notLost {
+		return false
+	}
+	isStarting := func(rival region.InstanceID) bool { return s.state.GetInstance(rival).Phase == region.PhaseStarting }
+	return s.state.GetInstance(id).IsExhausted(s.plan.GetService(original).MaxAttempts) ||
+		slices.ContainsFunc(s.state.ListHostedReplacements(host), isStarting) && !s.hasUnclaimedHost(original)
+}
+
+func (s *trackedState) hasUnclaimedHost(original region.InstanceID) bool {
+	for machine := range region.MachineID(len(s.plan.Machines)) {
+		if s.hasUnclaimedSlot(machine) && s.state.CanHost(machine, original) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUnclaimedSlot is HasFreeSlot, but also counts the failed replacements that have attempts left.
+func (s *trackedState) hasUnclaimedSlot(machine region.MachineID) bool {
+	slotCount := s.plan.Machines[machine].SpareSlots
+	for _, id := range s.state.ListHostedReplacements(machine) {
+		if !s.state.GetInstance(id).IsExhausted(s.plan.GetService(id.Original()).MaxAttempts) && s.state.GetInstance(id).Phase != region.PhaseCompleted {
+			slotCount--
+		}
+	}
+	return slotCount > 0
+}
+
+// limitsReplacements reports whether the failed attempts of a replacement count against further ones of its original.
+func (s *Scheduler) limitsReplacements(id region.InstanceID) bool {
+	tracked := s.replacer.tracked[id]
+	return tracked.record.Failures > 0 && s.plan.GetService(id.Original()).GetLossPolicy() == manifest.ReplaceAlways && !s.isUntimed &&
+		!s.state.GetPlacement(id).IsRemoved && s.state.ReadySet().IsConfirmed(tracked.machine)
 }
 
 // isStalled reports whether a declared instance is not expected to become ready, whatever its replace policy.
@@ -52,10 +96,8 @@ func (s *Scheduler) listDueRetirements(now clock.Instant, ids, unneeded []region
 	}
 	for _, id := range unneeded {
 		tracked := r.tracked[id]
-		limitsOthers := tracked.record.Failures > 0 && s.plan.GetService(id.Original()).Replace == manifest.ReplaceAlways &&
-			!s.state.GetPlacement(id).IsRemoved && s.state.ReadySet().IsConfirmed(tracked.machine)
 		switch {
-		case !limitsOthers || s.isUntimed || tracked.retirementTime != 0 && now >= tracked.retirementTime:
+		case !s.limitsReplacements(id) || tracked.retirementTime != 0 && now >= tracked.retirementTime:
 			due = append(due, id)
 		case tracked.retirementTime == 0:
 			tracked.retirementTime = now.Add(s.speed.ToClock(ledger.StableReadiness))

@@ -192,6 +192,7 @@ func (s *Scheduler) findBestMachine(now clock.Instant, machines []region.Machine
 	for index, machine := range machines {
 		switch {
 		case !s.state.CanHost(machine, original) || s.isHostBlocked(now, machine, service):
+		case !s.hasUnclaimedSlot(machine) && !s.hasHardDependencies(service): // it may wait for the service whose slot it would take
 		case s.replacer.hasLeftHost.Test(uint(service)) && s.awaitsOnMachine(machine, service):
 		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, s.isTroubled) && !s.state.LacksLocalDependency(machine, original, true):
 			return index

@@ -77,3 +77,46 @@ func TestReplacementThatCannotFitReservesNoPower(t *testing.T) {
 		t.Errorf("the unmet demand has a surge of %v W, expected none for the replacement of web", surge)
 	}
 }
+
+// first and second wait for db. Their rounds of placement alternate with those of db, so each could take the slot that the other has vacated.
+func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
+	l := newSingleHostLeader(t, 0, `
+  - {name: first, replace: always, depends_on: [db], machines: [m1]}
+  - {name: second, replace: always, depends_on: [db], machines: [m3]}
+  - {name: db, replace: always, depends_on: [base], machines: [m1]}
+  - {name: base, start_estimate: 1h, machines: [m2]}`)
+	l.advanceTime(3 * time.Second)
+	l.expectReplacements("first/20000000 m2 idle")
+	l.suspendMachines(2)
+	l.advanceTime(time.Minute)
+	l.reportStarts("base", region.PhaseRunning)
+	l.advanceTime(time.Minute)
+	l.expectReplacements("db/20000000 m2 starting")
+}
+
+// LM4. Every attempt fails after its duration.
+func TestFailingReplacementsDoNotDisplaceEachOther(t *testing.T) {
+	const pair = "\n  - {name: api, replace: always, max_attempts: %[1]d, machines: [m1]}\n  - {name: web, replace: always, max_attempts: %[1]d, machines: [m1]"
+	for _, format := range []string{" [{name: web, replace: always, min_ready: 2, max_attempts: %d, machines: [m1, m1]}]", pair + "}", pair + ", depends_on: [api]}"} {
+		for _, duration := range []time.Duration{0, 90 * time.Second, 5 * time.Minute} {
+			for _, maxAttempts := range []int{0, 2, 5} {
+				services := fmt.Sprintf(format, maxAttempts)
+				l, launchCounts := newSingleHostLeader(t, 0, services), map[region.InstanceID]uint16{}
+				for l.now.Sub(0) < time.Hour {
+					l.advanceTime(5 * time.Second)
+					for _, id := range l.state.ListReplacements() {
+						if l.state.GetInstance(id).Phase == region.PhaseStarting && l.now.Sub(l.replacer.tracked[id].startTime) >= duration {
+							launchCounts[id]++
+							l.reportInstance(id, region.PhaseExited)
+						}
+					}
+				}
+				for id, launchCount := range launchCounts {
+					if failureCount := l.state.GetInstance(id).Failures; failureCount != launchCount || maxAttempts > 0 && int(launchCount) != maxAttempts {
+						t.Errorf("%s\nwith attempts of %v: %d launches and %d recorded failures", services, duration, launchCount, failureCount)
+					}
+				}
+			}
+		}
+	}
+}

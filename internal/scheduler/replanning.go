@@ -43,10 +43,11 @@ func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceI
 	case isJudgedAnew:
 		s.yield.isNew = true // a replacement may yet serve its dependents
 		s.requestRebuild(now)
-		if wasHeld && judged == startExpected {
+		if wasHeld && judged < startDeferred {
 			s.resumeTime = s.rebuildTime
 		}
 	case isIdle && r.outlook.hasPower(id) && (r.isShort || r.cold.isShort || r.outlook.hasUnexpected),
+		isIdle && judged == startDoubtful, // a higher priority may have begun or ceased to wait since its last attempt
 		isIdle && !s.IsLeftOut(id) && s.mayExceedStartLimits(s.plan.Instances[id].Service),
 		!isIdle && tracked.isConfirmed && judged == startExpected && s.IsLeftOut(id):
 		s.requestRebuild(now)

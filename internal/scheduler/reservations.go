@@ -43,6 +43,7 @@ type reservations struct {
 	*sequence
 	state         *ledger.State
 	demands       []region.Milliwatts // by domain: the capacity at which every order of starts fits
+	formerDraws   []region.Milliwatts // the result of SumFormerSteadyDraws
 	maxStartWatts region.Milliwatts   // of any service
 	// isSilent has the instances with an open grant on a machine that fell silent during this recovery. They
 	// may still draw their run_watts, or may have to start again.
@@ -66,6 +67,7 @@ type tightDomain struct {
 	isUnfinished *bitset.BitSet
 	blocks       []unitBlock
 	late         lateReserve
+	stopped      stopReserve
 	guard        priorityGuard
 	lastRefused  steadyRequest // since the last change of a stage; zero if there is none
 }
@@ -107,7 +109,7 @@ func (u *unit) getRemainingSurge() region.Milliwatts {
 
 // newReservations returns reservations in which every instance has stageUnconfirmed.
 func newReservations(state *ledger.State, yielded yield) *reservations {
-	empty := reservations{state: state, demands: state.Plan().ComputeDemands()}
+	empty := reservations{state: state, demands: state.Plan().ComputeDemands(), formerDraws: state.SumFormerSteadyDraws()}
 	for _, id := range state.Plan().Order {
 		empty.maxStartWatts = max(empty.maxStartWatts, state.Plan().Services[id].StartWatts)
 	}
@@ -117,7 +119,10 @@ func newReservations(state *ledger.State, yielded yield) *reservations {
 // rebuild returns new reservations for the present budgets and lost machines.
 func (r *reservations) rebuild(yielded yield, known knownOrders) *reservations {
 	rebuilt := *r
-	rebuilt.sequence, rebuilt.isSilent = findSequence(r.state, r.demands, yielded, known), &bitset.BitSet{}
+	if r.formerDraws != nil && r.isBinding() {
+		rebuilt.formerDraws = r.state.SumFormerSteadyDraws()
+	}
+	rebuilt.sequence, rebuilt.isSilent = rebuilt.chooseSequence(yielded, known), &bitset.BitSet{}
 	rebuilt.reordering, rebuilt.survivorOrder, rebuilt.restartOrder, rebuilt.isOutdated = nil, nil, nil, true
 	if rebuilt.isBinding() {
 		rebuilt.isUnfinished, rebuilt.unfinishedCount = rebuilt.included.Clone(), int(rebuilt.included.Count())

@@ -68,10 +68,26 @@ func getCapacity(state *ledger.State, id region.DomainID) region.Milliwatts {
 	return state.GetBudget(id) - state.GetIdleDraw(id)
 }
 
+// chooseSequence prefers a sequence that also fits beside formerDraws. It leaves out nothing for them, since an operator may be
+// about to stop those grants, and later steps would meanwhile take the room of what is left out.
+func (r *reservations) chooseSequence(yielded yield, known knownOrders) *sequence {
+	declared := findSequence(r.state, r.demands, nil, yielded, known)
+	if r.formerDraws == nil {
+		return declared
+	}
+	if found := findSequence(r.state, r.demands, r.formerDraws, yielded, known); found != nil && (!found.isShort || declared != nil && compareLosses(found, declared) <= 0) {
+		return found
+	}
+	return declared
+}
+
 // findSequence returns nil if every order fits.
-func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yield, known knownOrders) *sequence {
+func findSequence(state *ledger.State, demands, formerDraws []region.Milliwatts, yielded yield, known knownOrders) *sequence {
 	capacities := map[region.DomainID]region.Milliwatts{}
 	reserves, replacementSurges := computeReplacementReserves(state)
+	for id, watts := range formerDraws {
+		reserves[id] += watts
+	}
 	for id, demand := range demands {
 		if capacity := getCapacity(state, region.DomainID(id)) - reserves[id]; capacity-yielded.strandedSurges[id]-replacementSurges[id][priorityCount-1] < demand {
 			capacities[region.DomainID(id)] = capacity
@@ -80,7 +96,7 @@ func findSequence(state *ledger.State, demands []region.Milliwatts, yielded yiel
 	if len(capacities) == 0 {
 		return nil
 	}
-	present := newOutlook(state, yielded.machines)
+	present := newOutlook(state, yielded, capacities)
 	if isOrdinary := !yielded.hasOccurred && !present.hasUnexpected; isOrdinary || known.cold.steps == nil {
 		found := searchSequence(state, nil, capacities, nil)
 		found.cold = coldOrder{found.steps, found.isShort}

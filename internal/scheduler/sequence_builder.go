@@ -14,14 +14,15 @@ import (
 // sequenceBuilder appends steps to a sequence, with as many instances as still fit.
 type sequenceBuilder struct {
 	*sequence
-	state          *ledger.State
-	plan           *plan.Plan
-	rankCount      uint
-	isAwaited      []bool              // by late service: its min_ready is included or reserved
-	isReserved     bitset.BitSet       // by instance: it has a share of the late reserves
-	borrowable     []region.Milliwatts // by domain: what a surge may use beyond spare; nil before finalRound
-	pendingSurges  []region.Milliwatts // by domain: the largest of the units that do not run yet
-	includedCounts []int               // by service
+	state            *ledger.State
+	plan             *plan.Plan
+	rankCount        uint
+	isAwaited        []bool              // by late service: its min_ready is included or reserved
+	isReserved       bitset.BitSet       // by instance: it has a share of the late reserves
+	borrowable       []region.Milliwatts // by domain: what a surge may use beyond spare; nil before finalRound
+	pendingSurges    []region.Milliwatts // by domain: the largest of the units that do not run yet
+	includedCounts   []int               // by service
+	unlikelyServices []region.ServiceID
 	// incompleteMachines caches findIncompleteMachines.
 	incompleteMachines map[region.ServiceID]*bitset.BitSet
 
@@ -32,7 +33,7 @@ type sequenceBuilder struct {
 	touchedDomains []region.DomainID
 }
 
-type selectionCount struct{ total, running, concurrent region.Milliwatts }
+type selectionCount struct{ total, running, concurrent, stopped region.Milliwatts }
 
 // getAddedCount omits the instances that run, whose power is not in the capacity.
 func (c selectionCount) getAddedCount() region.Milliwatts { return c.total - c.running }
@@ -56,6 +57,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 		includedCounts: make([]int, len(compiled.Services)),
 		counts:         make([]selectionCount, len(compiled.Domains)),
 
+		unlikelyServices:   listUnlikelyServices(compiled, present, steps),
 		incompleteMachines: map[region.ServiceID]*bitset.BitSet{},
 	}
 	_, replacementSurges := computeReplacementReserves(state)
@@ -63,6 +65,7 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 		b.domains[id] = &tightDomain{spare: capacity, isUnfinished: &bitset.BitSet{}, guard: priorityGuard{refusedPriority: priorityCount}}
 		b.domains[id].late.replacementSurges = replacementSurges[id]
 	}
+	b.addStopReserves()
 
 	// A service that cannot reach min_ready gets only the power that the others leave.
 	var partial []step
@@ -102,20 +105,50 @@ func buildSequence(state *ledger.State, present *outlook, capacities map[region.
 	}
 	b.countLosses()
 	b.appendFinalRound()
+	b.appendUnreservedRound(capacities)
 	return b.sequence
 }
 
 // appendRetryRound gives crash loops, and what waits for them, the power that priority and the higher ones have left.
 func (b *sequenceBuilder) appendRetryRound(priority int) {
-	if b.outlook == nil || !b.outlook.hasUnexpected {
-		return
-	}
-	isUnlikely := func(id region.InstanceID) bool { return b.outlook.prospects[id] == startUnlikely }
-	for _, id := range b.plan.Order {
-		if service := &b.plan.Services[id]; service.EffectivePriority == priority && slices.ContainsFunc(service.Instances, isUnlikely) {
+	for _, id := range b.unlikelyServices {
+		if b.plan.Services[id].EffectivePriority == priority {
 			b.tryStep(step{id, retryRound}, b.outlook.isServiceLate(id))
 		}
 	}
+}
+
+// listUnlikelyServices keeps the order of steps, which may be the only one that fits.
+func listUnlikelyServices(compiled *plan.Plan, present *outlook, steps []step) (services []region.ServiceID) {
+	if present == nil || !present.hasUnexpected {
+		return nil
+	}
+	isUnlikely := func(id region.InstanceID) bool { return present.prospects[id].isUnlikely() }
+	for _, next := range steps {
+		if next.round == wholeRound && slices.ContainsFunc(compiled.Services[next.service].Instances, isUnlikely) {
+			services = append(services, next.service)
+		}
+	}
+	return services
+}
+
+// appendUnreservedRound lets a crash loop that has yielded go on with its attempts until the others have really taken its power.
+func (b *sequenceBuilder) appendUnreservedRound(capacities map[region.DomainID]region.Milliwatts) {
+	b.borrowable = make([]region.Milliwatts, len(b.domains))
+	for id, capacity := range capacities {
+		b.borrowable[id] = capacity - b.domains[id].spare
+	}
+	for _, id := range b.unlikelyServices {
+		if b.canExtend(id) {
+			b.tryStep(step{id, unreservedRound}, b.outlook.isServiceLate(id))
+		}
+	}
+}
+
+// canExtend reports whether a service has instances that are left out and can start in a step of their own.
+func (b *sequenceBuilder) canExtend(id region.ServiceID) bool {
+	service := &b.plan.Services[id]
+	return b.includedCounts[id] < len(service.Instances) && (b.includedCounts[id] == 0 || service.GetGroupSize() == 1)
 }
 
 // appendFinalRound lets surges borrow the steady draw of the replacements that wait, which they may do indefinitely.
@@ -125,7 +158,7 @@ func (b *sequenceBuilder) appendFinalRound() {
 	}
 	b.borrowable = sumWaitingReplacements(b.state)
 	for _, id := range sortByPriority(b.plan, slices.Clone(b.plan.Order)) {
-		if service := &b.plan.Services[id]; b.includedCounts[id] < len(service.Instances) && (b.includedCounts[id] == 0 || service.GetGroupSize() == 1) {
+		if b.canExtend(id) {
 			b.selectInstances(step{id, finalRound})
 			b.appendSelection(step{id, finalRound})
 		}
@@ -221,7 +254,8 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		switch {
 		case b.included.Test(uint(instance)) || b.outlook.hasPower(instance):
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || lacksDependency.Test(uint(b.plan.Instances[instance].Machine)):
-		case b.outlook.getProspect(instance) == startImpossible, b.outlook.getProspect(instance) == startUnlikely && next.round < retryRound:
+		case b.outlook.getProspect(instance) == startImpossible, b.outlook.getProspect(instance).isUnlikely() && next.round < retryRound:
+		case next.round == unreservedRound && b.outlook.getProspect(instance) != startUnlikely:
 		case next.round != finalRound && service.Replace != manifest.ReplaceNever && b.isSuperseded(instance):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
@@ -272,6 +306,9 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	isRunning := b.outlook.hasPower(id)
 	increment := func(count selectionCount) selectionCount {
 		count.total++
+		if b.outlook.hasStopReserve(id) {
+			count.stopped++
+		}
 		if isRunning {
 			count.running++
 		} else if withGroup || count.concurrent == 0 {
@@ -302,13 +339,13 @@ func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *pla
 	if b.borrowable != nil { // a borrower starts ahead of the earlier steps, so it leaves room for their surges
 		surge = min(surge, max(surge-b.borrowable[domain], b.pendingSurges[domain]))
 	}
-	return max(surge, late.steady+late.getSurge(service.EffectivePriority))
+	return max(surge, late.steady+max(late.getSurge(service.EffectivePriority), b.computeStopReserve(domain, service, count)))
 }
 
 func (b *sequenceBuilder) appendSelection(next step) {
 	service := &b.plan.Services[next.service]
 	surge := getSurgeWatts(service)
-	if !slices.ContainsFunc(b.selected, func(id region.InstanceID) bool { return b.outlook.getProspect(id) != startDeferred }) {
+	if next.round == unreservedRound || !slices.ContainsFunc(b.selected, func(id region.InstanceID) bool { return !b.outlook.getProspect(id).isDeferred() }) {
 		surge = 0
 	}
 	for _, domainID := range b.touchedDomains {
@@ -334,6 +371,7 @@ func (b *sequenceBuilder) appendSelection(next step) {
 		domain.blocks[len(domain.blocks)-1].add(added.steady, added.pendingCount, added.unconfirmedCount)
 		domain.units = append(domain.units, added)
 		domain.spare -= added.steady * count.getAddedCount()
+		domain.stopped[service.EffectivePriority] -= added.steady * count.stopped
 		domain.guard.unconfirmedCount += added.unconfirmedCount
 		domain.guard.maxSurge[service.EffectivePriority] = max(domain.guard.maxSurge[service.EffectivePriority], added.surge)
 		domain.maxSurge = max(domain.maxSurge, added.surge)

@@ -36,6 +36,8 @@ const (
 	retryRound
 	// finalRound follows all other steps. It has the instances that a ready replacement supersedes, and those that borrow.
 	finalRound
+	// unreservedRound has the instances with startUnlikely that fit only until earlier steps have started. No surge is reserved for them.
+	unreservedRound
 	roundCount
 )
 

@@ -41,7 +41,7 @@ func (r *reservations) refreshSilence(id region.InstanceID) {
 func (s *reservationState) observeRecovery(now clock.Instant) {
 	if r, index := s.reservations, s.state.RecoveryStart().Index; index != r.recoveryIndex {
 		r.recoveryIndex = index
-		if s.yield.hasOccurred || r.isBinding() && r.outlook != nil { // what ran has lost its power
+		if s.yield.hasOccurred || r.isBinding() && (r.outlook != nil || r.formerDraws != nil) { // what ran has lost its power
 			s.yield.hasOccurred, s.rebuildTime = s.yield.machines.Any(), now
 		}
 		for id := range r.isSilent.Clone().EachSet() {

@@ -19,6 +19,8 @@ type yield struct {
 	time     clock.Instant // at which the other lost machines join them
 	// strandedSurges caches sumStrandedSurges, which each replacement would otherwise repeat. It is nil while outdated.
 	strandedSurges []region.Milliwatts
+	// resettableExits has the grants that used up max_attempts by an early exit that failureResets may yet excuse. Their instances do not yield.
+	resettableExits map[region.InstanceID]region.Generation
 	// hasOccurred says that the sequence has differed from that of a full region in this recovery, so what runs must be kept in it.
 	hasOccurred      bool
 	isNew, isPlacing bool // the sequence has yet to follow the last yield; it has just done so
@@ -26,7 +28,7 @@ type yield struct {
 }
 
 func newYield(state *ledger.State) yield {
-	y := yield{machines: &bitset.BitSet{}, time: clock.Never}
+	y := yield{machines: &bitset.BitSet{}, time: clock.Never, resettableExits: map[region.InstanceID]region.Generation{}}
 	for id := range region.MachineID(len(state.Plan().Machines)) {
 		y.machines.SetTo(uint(id), state.GetMachine(id).IsFenced)
 	}
@@ -111,7 +113,9 @@ type outlook struct {
 	isLost    *bitset.BitSet // by machine
 	isRunning *bitset.BitSet // by instance: it has its power on a confirmed machine
 	prospects []prospect     // by instance
-	// hasUnexpected says that some element of prospects is not startExpected.
+	// keepsRunWatts has the idle instances that had their power when they were stopped, until their next grant (CT4).
+	keepsRunWatts bitset.BitSet
+	// hasUnexpected says that some element of prospects is not startExpected, or that keepsRunWatts is not empty.
 	hasUnexpected bool
 	// isLate has, by service, whether it or a hard dependency cannot reach min_ready without a lost machine.
 	isLate []bool
@@ -124,8 +128,9 @@ type outlook struct {
 }
 
 // newOutlook visits every instance.
-func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
-	compiled, judge := state.Plan(), newProspects(state)
+func newOutlook(state *ledger.State, yielded yield, tightCapacities map[region.DomainID]region.Milliwatts) *outlook {
+	compiled, judge, isLost := state.Plan(), newProspects(state), yielded.machines
+	judge.isContended, judge.resettableExits = buildContentionFilter(state, tightCapacities), yielded.resettableExits
 	o := &outlook{
 		prospects: make([]prospect, len(compiled.Instances)),
 		isLost:    isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
@@ -141,6 +146,14 @@ func newOutlook(state *ledger.State, isLost *bitset.BitSet) *outlook {
 		for _, instance := range service.Instances {
 			machine, watts := compiled.Instances[instance].Machine, region.Milliwatts(0)
 			judged := judge.judgeInstance(instance)
+			if judged == startDoubtful {
+				judged = startExpected
+			}
+			if record := state.GetInstance(instance); state.HadPowerAtStop(instance) && record.Phase == region.PhaseIdle &&
+				state.ReadySet().IsConfirmed(machine) && (record.IsHeld() || judged < startUnlikely) {
+				o.keepsRunWatts.Set(uint(instance))
+				o.hasUnexpected = true
+			}
 			o.prospects[instance], o.hasUnexpected = judged, o.hasUnexpected || judged != startExpected
 			switch {
 			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine):
@@ -194,6 +207,9 @@ func (o *outlook) getProspect(id region.InstanceID) prospect {
 }
 func (o *outlook) hasYielded(machine region.MachineID) bool {
 	return o != nil && o.isLost.Test(uint(machine))
+}
+func (o *outlook) hasStopReserve(id region.InstanceID) bool {
+	return o != nil && o.keepsRunWatts.Test(uint(id))
 }
 func (o *outlook) hasPower(id region.InstanceID) bool     { return o != nil && o.isRunning.Test(uint(id)) }
 func (o *outlook) isServiceLate(id region.ServiceID) bool { return o != nil && o.isLate[id] }

@@ -244,3 +244,10 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The revocation of an issuer ended the quorum](repair-95-issuer-revocation-ends-quorum.md)
 - [Stopping members counted toward a quorum](scheduler-37-stopping-members.md)
 - [A new unready_timeout stopped a running instance](plans-38-new-unready-timeout.md)
+- [A stop released the `run_watts` of an instance that could not restart at once](scheduler-30-stop-of-instance-that-cannot-restart.md)
+- [A stop after a failed attempt released the `run_watts`](scheduler-31-stop-after-a-failed-attempt.md)
+- [The sequence ignored the open grants of an earlier plan](scheduler-32-grants-of-an-earlier-plan.md)
+- [An exit that was later excused lost its power](scheduler-35-excused-exit.md)
+- [A crash loop lost power that nobody was waiting for](reading-crash-loop-yields-needlessly.md)
+- [Failing replacements displaced each other from one spare slot](reading-replacements-displace-each-other.md)
+- [Region 3,286 of the liveness search stalls](reading-stall-of-region-3286.md)

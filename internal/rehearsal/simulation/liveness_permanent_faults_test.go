@@ -22,7 +22,7 @@ func TestLivenessWithAFaultInAnotherDomain(t *testing.T) {
 	searchLiveness(t, checkLivenessWithFaultElsewhere, *firstRegion, *regionCount/10)
 }
 
-// This is expected to fail, as the README's known issues say.
+// This is expected to fail. m2 is down for 53 s under a replace_after of 44 s, as in TestKnownStallOfAMachineThatReturnsAfterReplaceAfter.
 func TestKnownStallWithAFaultInAnotherDomain(t *testing.T) {
 	const seed = 3286
 	result := checkLivenessWithFaultElsewhere(seed)

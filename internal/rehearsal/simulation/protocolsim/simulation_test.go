@@ -99,14 +99,9 @@ func TestSeedsWithReusedIDs(t *testing.T) {
 	}
 }
 
-// In this seed, two services whose gates stay closed took turns in the slot that a third had vacated.
-func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
-	checkSeedCount(t, FirstPowerEvidenceSeed+365, 1)
-}
-
-// These once stalled: a replacement that cannot fit, a rejected grant of a replacement, and a broken service's reservation.
+// These once stalled: a vacated slot, a replacement that cannot fit, a rejected grant of a replacement, and a broken service's reservation.
 func TestSeedsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587,
+	for _, seed := range []uint64{FirstPowerEvidenceSeed + 365, FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587,
 		FirstReplacementSeed + 171_172, FirstAutomaticHandoverSeed + 921_193} {
 		checkSeedCount(t, seed, 1)
 	}
