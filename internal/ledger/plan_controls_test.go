@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -98,7 +99,7 @@ func TestRecoveryDoesNotChargeARevokedMachine(t *testing.T) {
 }
 
 // P2
-func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
+func TestRemovedMachineKeepsItsIdleWattsUntilItStaysOff(t *testing.T) {
 	l := newRunningLedger(t, strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1))
 	l.startInstance("db/1")
 	exit := l.buildReport("db/1", region.PhaseExited)
@@ -106,7 +107,22 @@ func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
 	l.expectDraw(0, 501)
 	l.applyBatch(Batch{Reports: []Report{exit}})
 	l.applyWithReuse(formatMachines(1))
+	l.expectDraw(0, 500)
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
+	l.applyWithReuse(formatMachines(1))
+	l.expectDraw(0, 500)
+	l.applyStayOff(&Control{Target: target.Target{Kind: target.Machine, ID: uint32(m2)}})
 	l.expectDraw(0, 0)
+	l.applyWithReuse(formatMachines(1))
+	if watts := l.plan.Machines[m2].IdleWatts; watts != 0 {
+		t.Errorf("idle_watts of m2 = %v, expected 0 so that its row can be reused", watts)
+	}
+}
+
+func TestRenamedMachineIsChargedOnce(t *testing.T) {
+	l := newRunningLedger(t, strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1))
+	l.applyWithReuse(strings.NewReplacer("name: m2,", "name: renamed, idle_watts: 500,", "m2", "renamed").Replace(formatMachines(2)))
+	l.expectDraw(0, 500)
 }
 
 func TestReplacementAvoidsThePortOfARemovedInstance(t *testing.T) {

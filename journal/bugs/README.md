@@ -251,3 +251,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A crash loop lost power that nobody was waiting for](reading-crash-loop-yields-needlessly.md)
 - [Failing replacements displaced each other from one spare slot](reading-replacements-displace-each-other.md)
 - [Region 3,286 of the liveness search stalls](reading-stall-of-region-3286.md)
+- [A live machine's `idle_watts` ended with its revocation](reading-idle-watts-of-revoked-machine.md)
