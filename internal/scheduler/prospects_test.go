@@ -199,6 +199,7 @@ func TestSequenceFitsBesideTheGrantsOfAnEarlierPlan(t *testing.T) {
   - {name: setup, start_watts: 0, machines: [m1]}
   - {name: db, priority: 0, start_watts: 55, run_watts: 10, depends_on: [setup], machines: [m1]}
   - {name: batch, priority: 4, start_watts: 20, run_watts: 20, machines: [m2]}`+keptService, ledger.PlanActivation{})
+		l.advanceTime(2 * time.Minute) // the default policy withholds batch at first
 		l.finishSoleStarts("setup", "db", "batch")
 	}
 }

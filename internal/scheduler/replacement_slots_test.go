@@ -78,20 +78,26 @@ func TestReplacementThatCannotFitReservesNoPower(t *testing.T) {
 	}
 }
 
-// first and second wait for db. Their rounds of placement alternate with those of db, so each could take the slot that the other has vacated.
+// first and second wait for slow, and each could take the slot that the other has vacated. lossDelay shifts the rounds of second against those of db.
 func TestVacatedSlotGoesToItsBeneficiary(t *testing.T) {
-	l := newSingleHostLeader(t, 0, `
-  - {name: first, replace: always, depends_on: [db], machines: [m1]}
-  - {name: second, replace: always, depends_on: [db], machines: [m3]}
+	for lossDelay := time.Second; lossDelay < maxPlacementDelay; lossDelay += 3 * time.Second {
+		l := newSingleHostLeader(t, 0, `
+  - {name: first, replace: always, depends_on: [slow], machines: [m1]}
+  - {name: second, replace: always, depends_on: [slow], machines: [m3]}
   - {name: db, replace: always, depends_on: [base], machines: [m1]}
+  - {name: slow, start_estimate: 1h, machines: [m2]}
   - {name: base, start_estimate: 1h, machines: [m2]}`)
-	l.advanceTime(3 * time.Second)
-	l.expectReplacements("first/20000000 m2 idle")
-	l.suspendMachines(2)
-	l.advanceTime(time.Minute)
-	l.reportStarts("base", region.PhaseRunning)
-	l.advanceTime(time.Minute)
-	l.expectReplacements("db/20000000 m2 starting")
+		l.expectReplacements("first/20000000 m2 idle")
+		l.advanceTime(lossDelay)
+		l.suspendMachines(2)
+		l.advanceTime(time.Minute)
+		l.reportStarts("base", region.PhaseRunning)
+		holder := l.state.ListReplacements()[0]
+		for end := l.now.Add(time.Minute); l.now < end && l.state.HasReplacement(holder); {
+			l.advanceTime(time.Second)
+		}
+		l.expectReplacements("db/20000000 m2 starting")
+	}
 }
 
 // LM4. Every attempt fails after its duration.
