@@ -101,10 +101,13 @@ func TestParseWattsIsExact(t *testing.T) {
 
 func TestArgumentWithATagIsRefused(t *testing.T) {
 	for list, expected := range map[string][]string{
-		"[é, ! test -e x]":           {":2: an entry of value has a YAML tag"},
-		"\r\n- a\r\n- ! test -e x":   {":4: an entry of value has a YAML tag"},
-		"[!!abc x]":                  {":2: an entry of value has a YAML tag"},
-		`["! test", a ! b, !!str 1]`: nil,
+		"[é, ! test -e x]":                {":2: an entry of value has a YAML tag"},
+		"\r\n- a\r\n- ! test -e x":        {":4: an entry of value has a YAML tag"},
+		"[&a ! test -e x]":                {":2: an entry of value has a YAML tag"},
+		"\n- &a # note\n  ! test -e x":    {":3: an entry of value has a YAML tag"},
+		"\n- &a # note ! \n  test &b ! x": nil,
+		"[!!abc x]":                       {":2: an entry of value has a YAML tag"},
+		`["! test", a ! b, !!str 1]`:      nil,
 	} {
 		value, errors := readValue(t, "document.yaml", "version: 1\nvalue: "+list)
 		for item := range value.ParseList() {

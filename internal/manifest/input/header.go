@@ -18,6 +18,8 @@ type tableHeader struct {
 	line      int
 	endOffset int
 	required  []string
+	// hasTrailingDelimiters caches hasExcessInEveryRow. parseRows sets it.
+	hasTrailingDelimiters func() bool
 }
 
 var columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_", "\u00a0", "_")
@@ -42,7 +44,7 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 	for lineIndex, line := range lines {
 		offset += len(line)
 		for _, delimiter := range ",;\t|" {
-			header := tableHeader{splitLine(line, delimiter), delimiter, lineIndex + 1, offset, columns.Required}
+			header := tableHeader{names: splitLine(line, delimiter), delimiter: delimiter, line: lineIndex + 1, endOffset: offset, required: columns.Required}
 			for index, name := range header.names {
 				header.names[index] = columnNameReplacer.Replace(strings.ToLower(name))
 			}

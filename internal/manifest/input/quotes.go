@@ -2,7 +2,9 @@ package input
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 )
@@ -49,18 +51,37 @@ func (h tableHeader) resemblesRow(line []byte) bool {
 	return hasRequiredCells(cells) || hasRequiredCells(strings.Split(string(line), string(h.delimiter)))
 }
 
+// hasExcessInEveryRow reports whether the writer of text, which follows the header, appends a delimiter to each row that is not empty.
+func (h tableHeader) hasExcessInEveryRow(text []byte) bool {
+	reader := newCSVReader(text, h.delimiter)
+	reader.LazyQuotes = true
+	for {
+		cells, err := reader.Read()
+		if err != nil || len(cells) <= len(h.names) && !areBlank(cells) {
+			return errors.Is(err, io.EOF)
+		}
+	}
+}
+
+func areBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
+
+// mayBeSplitNumber takes two adjacent cells of a row with an empty excess. If every row has that, only the form 1,200 is ambiguous.
+func (h tableHeader) mayBeSplitNumber(left, right string) bool {
+	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+	return h.delimiter == ',' && isDigits(left) && isDigits(right) && (hasThousandsSeparator(left+","+right) || !h.hasTrailingDelimiters())
+}
+
 // checkCellCount rejects a row whose number of cells shows that its values are in other columns than intended.
 func (h tableHeader) checkCellCount(cells []string) error {
 	if len(cells) == len(h.names) {
 		return nil
 	}
-	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
-	hasEmptyExcess := len(cells) > len(h.names) && strings.TrimSpace(strings.Join(cells[len(h.names):], "")) == ""
+	hasEmptyExcess := len(cells) > len(h.names) && areBlank(cells[len(h.names):])
 	for index, cell := range cells {
 		switch text, delimiter := strings.Trim(cell, " "), string(h.delimiter); {
 		case len(cells) < len(h.names) && strings.HasPrefix(text, delimiter) && strings.HasSuffix(text, delimiter):
 			return fmt.Errorf(`two quotes join column %d with the next; remove them, or write each as """"`, index+1)
-		case hasEmptyExcess && h.delimiter == ',' && index > 0 && isDigits(strings.TrimSpace(cells[index-1])) && isDigits(cell):
+		case hasEmptyExcess && index > 0 && h.mayBeSplitNumber(strings.TrimSpace(cells[index-1]), cell):
 			return fmt.Errorf("the row has more cells than the header, so %.40s,%.40s may be one number; remove its comma, or the last of the row", cells[index-1], cell)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/parallel"
 )
@@ -109,6 +110,7 @@ var errSeveralRows = errors.New(`a quote opens a cell that includes the next row
 // parseRows takes the text after header. It ends after errRowTooLarge, and continues after other errors.
 func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
 	const cellsPerAllocation = 1024
+	header.hasTrailingDelimiters = sync.OnceValue(func() bool { return header.hasExcessInEveryRow(text) })
 	return func(yield func(parsedRow) bool) {
 		reader := newCSVReader(text, header.delimiter)
 		var storage []string // one allocation holds the cells of many rows

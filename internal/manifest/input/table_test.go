@@ -45,6 +45,12 @@ func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
 	}
 }
 
+func TestTrailingCommaInEveryRowIsAccepted(t *testing.T) {
+	actual, err := readTable(t, "name,idle_watts,port\na,150,4,\n,,\nb,2,,\n")
+	inputtest.CheckErrors(t, err)
+	inputtest.CheckEqual(t, []string{"a 150 4", "b 2 0"}, actual)
+}
+
 func TestReadTableNamesTheCause(t *testing.T) {
 	for content, expected := range map[string][]string{
 		"a,1\n":                                {":1: header lacks required columns: name, idle_watts"},
@@ -117,6 +123,7 @@ func TestMisplacedRowsAndCellsAreRefused(t *testing.T) {
 		"name,idle_watts,port,note\ra,1,80,x\nb,1,80,y\n":                             ":1: the header ends in CR",
 		"owner,name,idle_watts,port,note\n\"Ops, Team A\",a,1,80,\"\nOps,b,1,80,\"\n": ":2: a quote opens a cell",
 		"name,vendor,model,idle_watts,port\na,\",\",600,4\n":                          ":2: two quotes join column 2",
+		"name,idle_watts,port\na,150,4,\nb,150,\n":                                    ":2: the row has more cells than the header, so 150,4",
 		"name,idle_watts,port\na,1,200,\n":                                            ":2: the row has more cells than the header, so 1,200",
 	} {
 		_, err := readTable(t, content)

@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,13 +15,21 @@ var scalarTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!timestamp", 
 // textPosition counts as the YAML parser does: from 1, and in characters.
 type textPosition struct{ line, column int }
 
-// findBareTags returns the position of each "!" that precedes white space. The parser drops such a tag without a trace.
+// anchoredTagPattern matches an anchor, the white space and comments after it, and a bare tag.
+var anchoredTagPattern = regexp.MustCompile(`&[^\s,\[\]{}]+(\s|#.*\n)+!\s`)
+
+// findBareTags returns the position of each "!" that precedes white space, and that of its anchor, where the node then begins.
+// The parser drops such a tag without a trace.
 func findBareTags(text []byte) map[textPosition]bool {
 	if !bytes.Contains(text, []byte("!")) {
 		return nil
 	}
 	positions, position, previous := map[textPosition]bool{}, textPosition{1, 1}, rune(0)
-	for _, character := range string(text) {
+	anchoredTags := anchoredTagPattern.FindAllIndex(text, -1)
+	for offset, character := range string(text) {
+		if len(anchoredTags) > 0 && anchoredTags[0][0] == offset {
+			positions[position], anchoredTags = true, anchoredTags[1:]
+		}
 		if previous == '!' && strings.ContainsRune(" \t\r\n", character) {
 			positions[textPosition{position.line, position.column - 1}] = true
 		}
