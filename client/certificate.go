@@ -43,6 +43,8 @@ type Revocation struct {
 	Holder       string `json:"holder"`
 	ID           uint64 `json:"id"` // as in Host; 0 for a user
 	IssuedBefore uint64 `json:"issued_before"`
+	// IsImplied is set if no operator gave the revocation: the machine took its ID from a removed one.
+	IsImplied bool `json:"is_implied,omitempty"`
 }
 
 // Host locates the operator endpoint of a ledger node or an agent.

@@ -68,7 +68,9 @@ func newCertificateListCommand() *cobra.Command {
 		}
 		text := "Trusted CAs: " + strings.Join(list.Authorities, ", ") + "\n"
 		for _, revocation := range list.Revocations {
-			text += fmt.Sprintf("Revoked: %s, if issued before ledger index %d\n", revocation.Holder, revocation.IssuedBefore)
+			if !revocation.IsImplied {
+				text += fmt.Sprintf("Revoked: %s, if issued before ledger index %d\n", revocation.Holder, revocation.IssuedBefore)
+			}
 		}
 		if count := len(list.UninformedMachines); count > 0 {
 			text += fmt.Sprintf("Machines not informed yet: %d, such as %s\n", count, list.UninformedMachines[0])

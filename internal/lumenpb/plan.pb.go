@@ -466,10 +466,12 @@ type PlanMachines struct {
 	Revoked   []uint32 `protobuf:"varint,7,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	Queryable []uint32 `protobuf:"varint,150,rep,packed,name=queryable,proto3" json:"queryable,omitempty"`
 	// Both are empty in version 1.
-	Pools         *PlanStrings `protobuf:"bytes,8,opt,name=pools,proto3" json:"pools,omitempty"`
-	SpareSlots    []uint32     `protobuf:"varint,9,rep,packed,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pools      *PlanStrings `protobuf:"bytes,8,opt,name=pools,proto3" json:"pools,omitempty"`
+	SpareSlots []uint32     `protobuf:"varint,9,rep,packed,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
+	// Empty unless a row has been reused.
+	FirstIssueIndexes []uint64 `protobuf:"varint,10,rep,packed,name=first_issue_indexes,json=firstIssueIndexes,proto3" json:"first_issue_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PlanMachines) Reset() {
@@ -568,6 +570,13 @@ func (x *PlanMachines) GetPools() *PlanStrings {
 func (x *PlanMachines) GetSpareSlots() []uint32 {
 	if x != nil {
 		return x.SpareSlots
+	}
+	return nil
+}
+
+func (x *PlanMachines) GetFirstIssueIndexes() []uint64 {
+	if x != nil {
+		return x.FirstIssueIndexes
 	}
 	return nil
 }
@@ -1065,7 +1074,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12'\n" +
 	"\x0fhas_shared_feed\x18\x96\x01 \x01(\bR\rhasSharedFeed\x12\"\n" +
-	"\fis_queryable\x18\x97\x01 \x01(\bR\visQueryable\"\xf3\x02\n" +
+	"\fis_queryable\x18\x97\x01 \x01(\bR\visQueryable\"\xa3\x03\n" +
 	"\fPlanMachines\x12+\n" +
 	"\x05names\x18\x01 \x01(\v2\x15.lumen.v1.PlanStringsR\x05names\x123\n" +
 	"\taddresses\x18\x02 \x01(\v2\x15.lumen.v1.PlanStringsR\taddresses\x12\x18\n" +
@@ -1078,7 +1087,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\tqueryable\x18\x96\x01 \x03(\rR\tqueryable\x12+\n" +
 	"\x05pools\x18\b \x01(\v2\x15.lumen.v1.PlanStringsR\x05pools\x12\x1f\n" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
-	"spareSlots\"\xd6\a\n" +
+	"spareSlots\x12.\n" +
+	"\x13first_issue_indexes\x18\n" +
+	" \x03(\x04R\x11firstIssueIndexes\"\xd6\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +

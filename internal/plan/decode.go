@@ -147,7 +147,17 @@ func (p *Plan) decodeMachines(message *lumenpb.EncodedPlan) error {
 	for _, id := range columns.GetQueryable() {
 		p.Machines[id].IsQueryable = true
 	}
-	return p.decodeSpareCapacity(columns)
+	return cmp.Or(p.decodeFirstIssueIndexes(columns.GetFirstIssueIndexes()), p.decodeSpareCapacity(columns))
+}
+
+func (p *Plan) decodeFirstIssueIndexes(indexes []uint64) error {
+	if err := checkColumnLengths("machines", len(p.Machines), cmp.Or(len(indexes), len(p.Machines))); err != nil {
+		return err
+	}
+	for id, index := range indexes {
+		p.Machines[id].FirstIssueIndex = region.LedgerIndex(index)
+	}
+	return nil
 }
 
 func (p *Plan) decodeSpareCapacity(columns *lumenpb.PlanMachines) error {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/manifest"
@@ -80,6 +81,9 @@ func encodeMachines(machines []Machine) *lumenpb.PlanMachines {
 		Names:     encodeStrings(machines, func(machine *Machine) string { return machine.Name }),
 		Addresses: encodeStrings(machines, func(machine *Machine) string { return string(machine.Address.AppendTo(nil)) }),
 		Pools:     encodeStrings(machines, func(machine *Machine) string { return machine.Pool }),
+	}
+	if indexes := column.Map(machines, func(machine Machine) uint64 { return uint64(machine.FirstIssueIndex) }); !column.AreBelow(indexes, 1) {
+		columns.FirstIssueIndexes = indexes
 	}
 	for id, machine := range machines {
 		if machine.IsRemoved {

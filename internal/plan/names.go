@@ -40,6 +40,23 @@ func (s *Successor) ReclaimMachines(isUnused func(region.MachineID) bool) {
 	s.isMachineUnused = isUnused
 }
 
+// NoteLedgerIndex takes the ledger's present index. The plan refuses the certificates issued up to it for each machine row that it reuses.
+func (s *Successor) NoteLedgerIndex(index region.LedgerIndex) { s.firstIssueIndex = index + 1 }
+
+// assignFirstIssueIndexes ignores the values of a restored version, in which a machine may have another row.
+func (s *Successor) assignFirstIssueIndexes() {
+	for id := range s.next.Machines {
+		switch machine := &s.next.Machines[id]; {
+		case id >= len(s.active.Machines):
+			machine.FirstIssueIndex = 0
+		case s.active.HasMachine(region.MachineID(id), machine.Name):
+			machine.FirstIssueIndex = s.active.Machines[id].FirstIssueIndex
+		default:
+			machine.FirstIssueIndex = s.firstIssueIndex
+		}
+	}
+}
+
 // ReclaimDomains is ReclaimMachines for removed domains.
 func (s *Successor) ReclaimDomains(isUnused func(region.DomainID) bool) { s.isDomainUnused = isUnused }
 
@@ -116,8 +133,8 @@ func (p *Plan) HasDomain(id region.DomainID, name string) bool {
 	return int(id) < len(p.Domains) && strings.EqualFold(p.Domains[id].Name, name)
 }
 
-// RefusesAgent reports whether the machine with that ID and name is revoked, or another has taken its row.
+// RefusesAgent reports whether the machine with that ID and name is revoked, or another has taken its row since issueIndex.
 // An ID beyond the plan's may be that of a later plan, and is accepted.
-func (p *Plan) RefusesAgent(id region.MachineID, name string) bool {
-	return int(id) < len(p.Machines) && (p.IsRevoked(id) || !p.HasMachine(id, name))
+func (p *Plan) RefusesAgent(id region.MachineID, name string, issueIndex region.LedgerIndex) bool {
+	return int(id) < len(p.Machines) && (p.IsRevoked(id) || !p.HasMachine(id, name) || issueIndex < p.Machines[id].FirstIssueIndex)
 }

@@ -85,6 +85,9 @@ type Machine struct {
 	// A removed machine has no idle_watts. It is revoked, and its agent refused, once it has no open grant.
 	IsRemoved, IsRevoked bool
 	IsQueryable          bool // as in Domain
+	// FirstIssueIndex is the lowest issue index of a valid certificate. It is 0 unless the machine took the row from
+	// another, before which it may have had the same row.
+	FirstIssueIndex region.LedgerIndex
 }
 
 // Service is a service and its edges.

@@ -142,7 +142,7 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 		t.Errorf("the plan has %d domains, expected at most %d", len(active.Domains), len(active.Machines)+2)
 	}
 	for id, machine := range active.Machines {
-		if id := region.MachineID(id); active.RefusesAgent(id, machine.Name) != machine.IsRemoved || !active.RefusesAgent(id, "a0") {
+		if id := region.MachineID(id); active.RefusesAgent(id, machine.Name, 0) != machine.IsRemoved || !active.RefusesAgent(id, "a0", 0) {
 			t.Errorf("ID %d admits the wrong agents; its row is %+v", id, machine)
 		}
 	}

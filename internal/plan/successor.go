@@ -18,6 +18,7 @@ type Successor struct {
 	isUnused        func(region.InstanceID) bool // nil unless rows are reclaimed
 	isMachineUnused func(region.MachineID) bool  // likewise
 	isDomainUnused  func(region.DomainID) bool   // likewise
+	firstIssueIndex region.LedgerIndex           // of each reused machine row
 	addedRows       []region.InstanceID
 
 	hasProcess           func(region.InstanceID) bool            // takes a row of active
@@ -100,6 +101,7 @@ func (s *Successor) Build() (*Plan, error) {
 	s.assignDirectories()
 	s.assignLaterRows()
 	s.assignOrphanDirectoryCounts()
+	s.assignFirstIssueIndexes()
 	return p, nil
 }
 

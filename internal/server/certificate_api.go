@@ -68,6 +68,13 @@ func (s *trustService) handleListCertificates(*http.Request) (any, *client.Error
 		list.Revocations = append(list.Revocations, client.Revocation{Holder: revocation.FormatHolder(), ID: revocation.ID, IssuedBefore: uint64(revocation.IssuedBefore)})
 	}
 	list.Revocations = slices.Compact(list.Revocations) // a user has one for each role
+	for id, machine := range audience.Plan.Machines {
+		if machine.FirstIssueIndex > 0 && !machine.IsRevoked {
+			list.Revocations = append(list.Revocations, client.Revocation{
+				Holder: pki.NewAgentIdentity(machine.Name, 0).FormatHolder(), ID: uint64(id), IssuedBefore: uint64(machine.FirstIssueIndex), IsImplied: true,
+			})
+		}
+	}
 	for _, machine := range s.trustAnnouncer.ListUninformed(audience) {
 		list.UninformedMachines = append(list.UninformedMachines, audience.Plan.Machines[machine].Name)
 	}

@@ -252,3 +252,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Failing replacements displaced each other from one spare slot](reading-replacements-displace-each-other.md)
 - [Region 3,286 of the liveness search stalls](reading-stall-of-region-3286.md)
 - [A live machine's `idle_watts` ended with its revocation](reading-idle-watts-of-revoked-machine.md)
+- [An old certificate was accepted again when its machine got the same row](repair-22-old-certificate-after-row-reuse.md)
+- [A host that missed the beginning of a CA rotation was locked out](repair-15-host-off-during-ca-rotation.md)
+- [An argument with an anchor lost its leading "! "](reading-tag-after-anchor.md)
+- [A CSV file with a comma after every row was refused](reading-trailing-comma.md)
+- [A trace that was cut between two rows passed](reading-truncated-trace.md)

@@ -5,10 +5,14 @@ import (
 	"io/fs"
 	"net/netip"
 	"os"
+	"path/filepath"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/network/pki"
 )
+
+// formerAuthorityDirectory is in the directory of a new CA until its rotation is finished, and holds the key pair of its predecessor.
+const formerAuthorityDirectory = "former"
 
 // CreateUser creates directory, with an operator.yaml and the credentials of a user.
 func CreateUser(directory string, authority *pki.Authority, identity pki.Identity, regionName string, membership client.Membership) error {
@@ -43,10 +47,19 @@ func CreateSuccessorAuthority(directory, predecessorDirectory string) error {
 	}
 	return createAtomically(directory, func(staging string) error {
 		epochFiles, err := fs.Glob(os.DirFS(predecessorDirectory), "epoch-*") // of ReserveEpoch
-		err = errors.Join(err, writeKeyPair(staging, successor.KeyPair), writeFile(staging, pki.CAFile, successor.RootsPEM))
+		err = errors.Join(err, writeKeyPair(staging, successor.KeyPair), writeFile(staging, pki.CAFile, successor.RootsPEM),
+			writeKeyPair(filepath.Join(staging, formerAuthorityDirectory), predecessor.KeyPair))
 		for _, name := range epochFiles {
 			err = errors.Join(err, writeFile(staging, name, nil))
 		}
 		return err
 	})
+}
+
+// RemoveFormerAuthority removes the key and the certificate of its predecessor from the directory of a CA.
+func RemoveFormerAuthority(directory string) error {
+	if err := os.RemoveAll(filepath.Join(directory, formerAuthorityDirectory)); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(directory, pki.CAFile))
 }

@@ -20,6 +20,7 @@ type NodeWriter struct {
 	cluster   Cluster
 	files     client.NodeFiles
 	authority *pki.Authority
+	signer    *pki.Authority // of the nodes' certificates
 }
 
 // LoadAuthority is LoadSigner for a command that needs the CA itself.
@@ -55,7 +56,7 @@ func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWrit
 	if err != nil {
 		return nil, err
 	}
-	w := &NodeWriter{files: files, authority: authority}
+	w := &NodeWriter{files: files, authority: authority, signer: authority}
 	if err := decodeVersionedJSON(files.Cluster, &w.cluster, &w.cluster.Version); err != nil {
 		return nil, fmt.Errorf("%s: %w", ClusterFile, err)
 	}
@@ -67,6 +68,18 @@ func NewNodeWriter(authorityDirectory string, files client.NodeFiles) (*NodeWrit
 
 // Authority returns the cluster's CA.
 func (w *NodeWriter) Authority() *pki.Authority { return w.authority }
+
+// UseFormerAuthority lets the predecessor in authorityDirectory, if any, sign the nodes' certificates. Call it during a rotation:
+// a host that has been off since its beginning learns of the new CA only from a node that it can verify.
+func (w *NodeWriter) UseFormerAuthority(authorityDirectory string) error {
+	former, err := pki.LoadAuthority(filepath.Join(authorityDirectory, formerAuthorityDirectory))
+	if err == nil {
+		w.signer = former
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load the former CA in %s: %w", authorityDirectory, err)
+	}
+	return nil
+}
 
 // IsDirectoryOf reports whether directory holds the credentials of member.
 func (w *NodeWriter) IsDirectoryOf(directory string, member client.Member) bool {
@@ -114,7 +127,7 @@ func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node,
 }
 
 func (w *NodeWriter) writeNode(directory string, member client.Member, membership client.Membership) error {
-	pair, err := w.authority.Issue(buildIdentity(member), member.RaftEndpoint.Addr())
+	pair, err := w.signer.Issue(buildIdentity(member), member.RaftEndpoint.Addr())
 	if err != nil {
 		return err
 	}

@@ -112,13 +112,17 @@ func getTargetName(declared *manifest.Manifest, edge manifest.Dependency) string
 	return declared.Services[edge.Service].Name
 }
 
-// fetchDeclarations returns the active plan as an Import.Previous, and its version.
-func fetchDeclarations(ctx context.Context, operator *client.Operator) (*manifest.Manifest, uint32, error) {
+func fetchActivePlan(ctx context.Context, operator *client.Operator) (*plan.Plan, error) {
 	encoded, err := operator.GetActivePlan(ctx)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	active, err := plan.Decode(encoded.Plan)
+	return plan.Decode(encoded.Plan)
+}
+
+// fetchDeclarations returns the active plan as an Import.Previous, and its version.
+func fetchDeclarations(ctx context.Context, operator *client.Operator) (*manifest.Manifest, uint32, error) {
+	active, err := fetchActivePlan(ctx, operator)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/network/pki"
 )
 
@@ -24,19 +23,19 @@ func (s *syncer) provisionMachines(ctx context.Context, newMachines []string) (i
 	if !slices.Contains(slices.Collect(maps.Values(s.needsDirectory)), true) {
 		return nil
 	}
-	var err error
 	if s.machinesVersion != s.activeVersion {
-		var declared *manifest.Manifest
-		if declared, s.machinesVersion, err = fetchDeclarations(ctx, s.Operator); err != nil {
+		active, err := fetchActivePlan(ctx, s.Operator)
+		if err != nil {
 			s.Logger.Warn("machine directories not written", "error", err)
 			return nil
 		}
-		s.machines = declared.Machines
+		s.machines, s.machinesVersion = active.Machines, uint32(active.Revision.Version())
 	}
+	var err error
 	remaining := map[string]bool{}
 	for id, machine := range s.machines {
 		isNeeded, isKnown := s.needsDirectory[machine.Name]
-		if !isKnown {
+		if !isKnown || machine.IsRemoved {
 			continue
 		}
 		if remaining[machine.Name] = isNeeded; !isNeeded || err != nil {
@@ -44,7 +43,8 @@ func (s *syncer) provisionMachines(ctx context.Context, newMachines []string) (i
 		}
 		path := filepath.Join(s.OutputDirectory, machine.Name)
 		switch credentials, loadErr := pki.LoadCredentials(path); {
-		case loadErr == nil && credentials.Identity().ID == uint64(id) && credentials.Address() == machine.Address:
+		case loadErr == nil && credentials.Identity().ID == uint64(id) && credentials.Address() == machine.Address &&
+			credentials.Self().IssueIndex >= machine.FirstIssueIndex:
 			remaining[machine.Name] = false
 		default:
 			if err = s.WriteDirectory(ctx, machine.Name); errors.Is(err, fs.ErrExist) {

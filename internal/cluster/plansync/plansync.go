@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/planchange"
 )
 
@@ -65,7 +66,7 @@ type syncer struct {
 	// needsDirectory is by name. It is false for a new machine whose directory this process has written or checked.
 	needsDirectory map[string]bool
 	// machines is by the IDs of the plan with machinesVersion, which active may lack.
-	machines        []manifest.Machine
+	machines        []plan.Machine
 	machinesVersion uint32
 }
 

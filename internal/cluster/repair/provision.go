@@ -64,6 +64,10 @@ func (p Provision) recordReissues(ctx context.Context, revocations []client.Revo
 		if revoked.Role != pki.RoleAgent || !slices.ContainsFunc(p.Machines, func(name string) bool { return strings.EqualFold(name, revoked.Name) }) {
 			continue
 		}
+		if revocation.IsImplied {
+			issueIndex = max(issueIndex, region.LedgerIndex(revocation.IssuedBefore))
+			continue
+		}
 		ledgerIndex, err := p.Operator.ChangeCertificates(ctx, client.CertificateChange{Action: client.ActionIssue, Holder: revocation.Holder, Reason: "a new data directory"})
 		if err != nil {
 			return 0, err
@@ -86,5 +90,13 @@ func openNodeWriter(ctx context.Context, operator *client.Operator, authorityDir
 	if err != nil {
 		return nil, err
 	}
-	return datadir.NewNodeWriter(authorityDirectory, files)
+	writer, err := datadir.NewNodeWriter(authorityDirectory, files)
+	if err != nil {
+		return nil, err
+	}
+	list, err := operator.ListCertificates(ctx)
+	if err == nil && slices.Index(list.Authorities, writer.Authority().Name()) > 0 {
+		err = writer.UseFormerAuthority(authorityDirectory)
+	}
+	return writer, err
 }

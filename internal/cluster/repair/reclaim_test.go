@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/network/pki"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport"
 )
@@ -75,20 +76,21 @@ func TestIDsAreReusedWhileAnAgentIsDown(t *testing.T) {
 	r.expectOriginalProcesses(1, 2, 3)
 }
 
+func (r *testRegion) applyMachine(machine int, placements string) {
+	r.writeFile("next.yaml", strings.NewReplacer(
+		"domain: site}]", fmt.Sprintf("domain: site}, {name: m%d, address: %s, domain: site}]", machine, r.block.GetAddress(100+machine)), "m2, m3]", placements,
+	).Replace(r.readFile("region.yaml")))
+	r.expectSuccess("apply next.yaml --reason test", formatMachineDirectory(machine))
+}
+
 // m5 takes the ID of m4, which returns later with its old certificate.
 func TestMachineIDPassesToANewMachine(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	r := startRegion(t)
 	t.Cleanup(func() { r.cutMachinePower(5) })
-	applyMachine := func(machine int, placements string) {
-		r.writeFile("next.yaml", strings.NewReplacer(
-			"domain: site}]", fmt.Sprintf("domain: site}, {name: m%d, address: %s, domain: site}]", machine, r.block.GetAddress(100+machine)), "m2, m3]", placements,
-		).Replace(r.readFile("region.yaml")))
-		r.expectSuccess("apply next.yaml --reason test", formatMachineDirectory(machine))
-	}
-	applyMachine(4, "m2, m3]")
+	r.applyMachine(4, "m2, m3]")
 	r.expectSuccess("apply region.yaml --reason test", "- m4")
-	applyMachine(5, "m2, m3, m5]")
+	r.applyMachine(5, "m2, m3, m5]")
 	directory, err := datadir.Open(r.getPath(formatMachineDirectory(5)))
 	r.requireNoError(err)
 	if actual := directory.Config.Identity.ID; actual != machineCount {
@@ -103,4 +105,32 @@ func TestMachineIDPassesToANewMachine(t *testing.T) {
 	r.waitUntilServed(1, 2, 3, 5)
 	r.expectOriginalProcesses(1, 2, 3, 5)
 	r.expectSuccess("rollback 2 --reason test", "+ m4", "run lumen provision")
+}
+
+func TestOldCertificateStaysRefusedWhenItsMachineGetsTheSameRow(t *testing.T) {
+	r := startRegion(t)
+	for _, machine := range []int{4, 5} {
+		r.applyMachine(machine, "m2, m3]")
+		r.expectSuccess("apply region.yaml --reason test")
+	}
+	r.requireNoError(os.Rename(r.getPath(formatMachineDirectory(4)), r.getPath("old-m4")))
+	r.applyMachine(4, "m2, m3]")
+	r.expectSuccess("apply region.yaml --reason test")
+	r.expectSuccess("rollback 2 --reason test") // in that version the old certificate was valid
+
+	var bundle plan.Bundle
+	testsupport.WaitUntil(t, testTimeout, func() bool {
+		bundle, _ = plan.DecodeBundle([]byte(r.readFile(formatMachineDirectory(1) + "/applied-plan.bin")))
+		return bundle.Revision.ChangeCount == 7
+	})
+	active, err := plan.Decode(bundle.Plan)
+	r.requireNoError(err)
+	for path, isValid := range map[string]bool{"old-m4": false, formatMachineDirectory(4): true} {
+		credentials, err := pki.LoadCredentials(r.getPath(path))
+		r.requireNoError(err)
+		credentials.RevokeMachines(active.RefusesAgent)
+		if err := credentials.CheckRevocation(credentials.Self()); (err == nil) != isValid || credentials.Identity().ID != machineCount {
+			t.Errorf("CheckRevocation(%s in %s) = %v, expected ID %d and validity %t", credentials.Identity(), path, err, machineCount, isValid)
+		}
+	}
 }

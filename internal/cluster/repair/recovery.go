@@ -213,7 +213,7 @@ func (r *Recovery) surveyMachines(ctx context.Context) error {
 	if listed := r.Operator.GetMembership(); membership.GetEpoch(listed) == membership.GetEpoch(r.lostMembership) {
 		r.noteMembership(listed)
 	}
-	return r.checkAuthority(authority)
+	return errors.Join(r.checkAuthority(authority), r.selectNodeSigner())
 }
 
 // selectSurveyedMachines returns evenly spaced machines, and the fenced ones, whose fences last only if they are silent.

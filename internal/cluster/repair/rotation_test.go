@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"lumen.example/lumen.git/internal/cluster/datadir"
+	"lumen.example/lumen.git/internal/network/pki"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -24,6 +26,7 @@ func TestRecoveryAndNewNodeAfterRotationKeepRevocations(t *testing.T) {
 	r.expectSuccess("certificate issue user/bob --ca ca-2 --output bob --reason test")
 	r.expectSuccess("certificate revoke user/bob --reason test")
 	r.expectSuccess("certificate rotate-ca finish --reason test" + asAlice)
+	r.requireNoError(datadir.CheckAbsent(r.getPath("ca-2/former")))
 
 	r.killNodes(oldNodes, 1, 2, 3)
 	r.expectSuccess(recoverCommand + " --confirm test" + r.formatNodes(4) + asAlice)
@@ -34,6 +37,27 @@ func TestRecoveryAndNewNodeAfterRotationKeepRevocations(t *testing.T) {
 	r.startNodes("new", 5)
 	testsupport.WaitUntil(t, testTimeout, func() bool { return r.waitForProgress("../alice/operator.yaml").Machines.Confirmed == 3 })
 	r.expectSuccess("certificate list --config alice/operator.yaml", "Revoked: user/bob")
+}
+
+func TestMachineThatMissedARotationJoinsNewNodes(t *testing.T) {
+	r := startRegion(t)
+	const asAlice = " --ca ca-2 --config alice/operator.yaml"
+	r.killDaemon(formatMachineDirectory(3))
+	r.expectSuccess("certificate rotate-ca begin --ca cluster/ca --output ca-2 --reason test")
+	r.expectSuccess("certificate issue user/alice --role operator --ca ca-2 --output alice --reason test")
+	r.killNodes(oldNodes, 1, 2, 3)
+	r.expectSuccess(recoverCommand + " --confirm test" + r.formatNodes(4) + asAlice)
+	r.startNodes("recovered", 4)
+	r.expectSuccess(r.formatAddCommand(5) + asAlice)
+	for _, path := range []string{"recovered/ledger-4", "new/ledger-5"} {
+		credentials, err := pki.LoadCredentials(r.getPath(path))
+		r.requireNoError(err)
+		if actual := credentials.Self().Authority; actual != "Lumen CA" {
+			t.Fatalf("%s has a certificate of %q, which m3 does not trust", path, actual)
+		}
+	}
+	r.startAgents(3)
+	testsupport.WaitUntil(t, testTimeout, func() bool { return r.waitForProgress("../alice/operator.yaml").Machines.Confirmed == 3 })
 }
 
 func TestRevokedMachineReturnsWithProvisionedDirectory(t *testing.T) {

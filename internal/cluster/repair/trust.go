@@ -52,6 +52,16 @@ func (r *Recovery) selectRoots(authority *pki.Authority) string {
 	}
 }
 
+// selectNodeSigner prefers the former CA if agents or sources show a rotation in progress, and none shows its end.
+func (r *Recovery) selectNodeSigner() error {
+	index := slices.Index(r.listStoredAuthorities(), r.writer.Authority().Name())
+	isFinished := index == 0 || r.survey.SingleAuthorityCount > 0
+	if isFinished || index < 0 && len(r.survey.AnsweringMachines) == 0 {
+		return nil
+	}
+	return r.writer.UseFormerAuthority(r.AuthorityDirectory)
+}
+
 // listSurveyedRevocations returns what only agents know. The old nodes are locked out in any case.
 func (r *Recovery) listSurveyedRevocations() []pki.Revocation {
 	return slices.DeleteFunc(r.trust.ListMissing(r.survey.Revocations), func(revocation pki.Revocation) bool { return revocation.Role == pki.RoleLedger })

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"lumen.example/lumen.git/client"
@@ -83,7 +81,7 @@ func (i *Issuer) FinishRotation(ctx context.Context, skipsMachines bool) (skippe
 		return nil, err
 	}
 	// The directories that this CA creates from now on need not trust its predecessor.
-	if err := os.RemoveAll(filepath.Join(i.directory, pki.CAFile)); err != nil {
+	if err := datadir.RemoveFormerAuthority(i.directory); err != nil {
 		return nil, err
 	}
 	return skipped, i.setAuthorities(ctx, i.authority.KeyPair.Certificate)

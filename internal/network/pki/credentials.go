@@ -29,7 +29,7 @@ type Credentials struct {
 	authorities      []string           // the names of roots, or of the CAs that are about to replace them
 	trustIndex       region.LedgerIndex // of the newest call of EnforceTrust
 	isNodeRemoved    func(region.NodeID) bool
-	isMachineRemoved func(id region.MachineID, name string) bool
+	isMachineRemoved func(id region.MachineID, name string, issueIndex region.LedgerIndex) bool
 	watchers         map[*watcher]struct{}
 }
 

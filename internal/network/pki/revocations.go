@@ -61,7 +61,7 @@ func (c *Credentials) RevokeNodes(isRemoved func(region.NodeID) bool) {
 }
 
 // RevokeMachines is RevokeNodes for agents. isRemoved also gets IDs that the caller's plan lacks.
-func (c *Credentials) RevokeMachines(isRemoved func(id region.MachineID, name string) bool) {
+func (c *Credentials) RevokeMachines(isRemoved func(id region.MachineID, name string, issueIndex region.LedgerIndex) bool) {
 	c.changeRules(func() { c.isMachineRemoved = isRemoved })
 }
 
@@ -88,7 +88,7 @@ func (c *Credentials) checkRules(peer Peer) error {
 	switch {
 	case peer.IssueIndex < c.revocations[peer.foldCase()].IssuedBefore:
 		return fmt.Errorf("the certificate of %s is revoked", peer.Identity)
-	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine, peer.Name):
+	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine, peer.Name, peer.IssueIndex):
 		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)
 	case !slices.Contains(c.authorities, peer.Authority):
 		return fmt.Errorf("the certificate of %s is revoked with its CA %q", peer.Identity, peer.Authority)

@@ -139,6 +139,7 @@ func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *
 	b.successor.NoteProcesses(base.State.BuildProcessFilter())
 	b.successor.NoteEarlierPlans(b.listEarlierPlans)
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
+	b.successor.NoteLedgerIndex(base.State.Index())
 	b.successor.ReclaimDomains(base.State.IsDomainUnused)
 	return b, err
 }
