@@ -257,3 +257,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An argument with an anchor lost its leading "! "](reading-tag-after-anchor.md)
 - [A CSV file with a comma after every row was refused](reading-trailing-comma.md)
 - [A trace that was cut between two rows passed](reading-truncated-trace.md)
+- [`lumen explain` did not name a machine that cannot fetch the plan](reading-unheard-dependency.md)
+- [Instances of a machine that never booted counted as startable](reading-machine-cut-before-boot.md)

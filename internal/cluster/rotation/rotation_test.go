@@ -9,6 +9,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func (c *testCluster) finishRotation(authorityName string) error {
@@ -103,4 +104,10 @@ func TestFinishWithoutRotationMakesMachinesIndependentOfTheirIssuer(t *testing.T
 	c.revokeHolder("issuer/sync")
 	c.expectResult("is revoked with issuer/sync", c.checkRevocation(delegated))
 	c.expectResult("", c.checkRevocation(c.readCertificate("machine/m2")))
+}
+
+func TestKnownMachineIssuerCanSignForAMachineOfTheAuthority(t *testing.T) {
+	c := startCluster(t)
+	issued := requireValue(c.createMachineIssuer("ca", "issuer").IssueCredentials(c.readCertificate("machine/m1").Identity))
+	testsupport.ExpectKnownIssue(t, c.checkRevocation(issued.Self()) == nil, "an issuer's certificate is valid for a machine that it did not provision")
 }

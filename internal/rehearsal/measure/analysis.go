@@ -53,7 +53,25 @@ func Analyze(layout *topology.Topology, actual *scenario.Scenario) Analysis {
 	return newIdealSchedule(layout, actual).Analysis
 }
 
+// cancelPreventedBoots returns a scenario in which a machine never boots if its power is permanently cut before it does.
+func cancelPreventedBoots(layout *topology.Topology, actual *scenario.Scenario) *scenario.Scenario {
+	corrected := *actual
+	corrected.Boot = slices.Clone(actual.Boot)
+	for _, fault := range actual.Faults {
+		if fault.Action != scenario.PowerCut || fault.For != never {
+			continue
+		}
+		for _, machine := range fault.ListMachines(layout.Manifest) {
+			if fault.At <= actual.Boot[machine] {
+				corrected.Boot[machine] = never
+			}
+		}
+	}
+	return &corrected
+}
+
 func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *idealSchedule {
+	actual = cancelPreventedBoots(layout, actual)
 	s := &idealSchedule{
 		Analysis: Analysis{Startable: make([]bool, len(layout.ServiceOf)), Reachable: make([]bool, len(layout.Services))},
 		layout:   layout, actual: actual,

@@ -52,10 +52,23 @@ func (t *Tracker) updateConditions() {
 	t.complete.update(startable > 0 && t.pendingInstances == 0, t.now)
 }
 
+func (t *Tracker) describeRemainder() string {
+	text, lostCount := fmt.Sprintf("%d of %d startable instances are not ready", t.pendingInstances, t.analysis.StartableCount), 0
+	for id := range region.InstanceID(t.layout.CountRows()) {
+		if t.isPending(id) && t.isLost(t.layout.MachineOf[id]) {
+			lostCount++
+		}
+	}
+	if lostCount > 0 {
+		text += fmt.Sprintf(", %d of them on machines with a permanent fault, which lumen status does not wait for", lostCount)
+	}
+	return text
+}
+
 // resolveTimes sets the times of result, and the reason for each that is nil or whose condition no longer holds.
 func (t *Tracker) resolveTimes(result *Measures) {
+	remainder := t.describeRemainder()
 	resolveCondition := func(key string, state condition) *float64 {
-		remainder := fmt.Sprintf("%d of %d startable instances are not ready", t.pendingInstances, t.analysis.StartableCount)
 		switch {
 		case !state.held && t.analysis.StartableCount == 0:
 			result.Reasons[key] = "no instance is startable"

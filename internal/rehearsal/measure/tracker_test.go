@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestTrackerCompletionAndMeasures(t *testing.T) {
@@ -102,4 +104,29 @@ func TestProgressCountsAReadyInstanceAsStartable(t *testing.T) {
 	if progress := tracker.GetProgress(); progress.InstancesReady != 2 || progress.InstancesStartable != 2 {
 		t.Errorf("progress has %d/%d ready, expected 2/2", progress.InstancesReady, progress.InstancesStartable)
 	}
+}
+
+// measureWithDeadMachine cuts the power of m2 permanently at 5 s.
+func measureWithDeadMachine(t *testing.T, bootTime time.Duration) Measures {
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1, m2], min_ready: 1}`, `{at: 5s, action: power_cut, machine: m2}`)
+	played.Boot[1] = bootTime
+	tracker := NewTracker(topology.New(declared), played, 0, 1)
+	for _, event := range historytest.ParseEvents(t, declared, "1 start db/0; 5 power_off m2; 31 ready db/0") {
+		tracker.Observe(&event)
+	}
+	return tracker.Finish(historytest.ToInstant(31))
+}
+
+func TestMachineThatIsCutBeforeItsBootHasNoStartableInstance(t *testing.T) {
+	if result := measureWithDeadMachine(t, time.Minute); result.ServingSeconds == nil || *result.ServingSeconds < *result.TightBoundSeconds || result.InstancesStartable != 1 {
+		t.Errorf("measures = %+v, expected 1 startable instance and serving_seconds above the bound", result)
+	}
+}
+
+func TestKnownNoServingTimeIfAMachineDiesAfterItsBoot(t *testing.T) {
+	result := measureWithDeadMachine(t, 0)
+	if reason := result.Reasons["serving_seconds"]; result.ServingSeconds == nil && !strings.Contains(reason, "1 of them on machines with a permanent fault") {
+		t.Fatalf("the reason is %q, expected it to count the instance of m2", reason)
+	}
+	testsupport.ExpectKnownIssue(t, result.ServingSeconds == nil, "a run has no serving_seconds although lumen status says SERVING")
 }

@@ -85,3 +85,41 @@ func TestCompletionOutlastsAPortChange(t *testing.T) {
 		}
 	}
 }
+
+// P1. The plan removes db/0, whose added instance is ready on m2 at port 1, and declares another instance instead.
+func TestAddedInstanceCountsOnlyAtADeclaredGatedPlacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		fields    string
+		placement manifest.Instance
+		isValid   bool
+	}{
+		"same placement": {"type: gated", manifest.Instance{Machine: 1, Port: 1}, true},
+		"other machine":  {"type: gated", manifest.Instance{Machine: 2, Port: 1}, false},
+		"other port":     {"type: gated", manifest.Instance{Machine: 1, Port: 2}, false},
+		"not gated":      {"type: daemon", manifest.Instance{Machine: 1, Port: 1}, false},
+	} {
+		declared, _ := historytest.LoadRegion(t, `{name: db, `+test.fields+`, replace: always, port: 1, machines: [m1]}, {name: app, machines: [m1], depends_on: [db]}`, "")
+		services := slices.Clone(declared.Services)
+		services[0].Instances = append(slices.Clone(services[0].Instances), test.placement)
+		declaration := history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Services: services, Ordinals: [][]region.InstanceIndex{{1}, {0}}}
+		detail, err := declaration.Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		events := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2; 1 start+ready db/0; 900 start app/0")
+		for index := 2; index <= 3; index++ {
+			events[index].Machine, events[index].Index = 1, region.NewReplacementOrdinal(0, 1)
+		}
+		events[4].Generation = 2
+		activation := history.Event{Kind: history.PlanActivated, Time: clock.Instant(2 * time.Second), LedgerIndex: 1, Generation: 2, Detail: detail}
+		checker := NewChecker(topology.New(declared), protocolHeader)
+		for _, event := range slices.Insert(events, 4, activation) {
+			if err := checker.Observe(&event); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if report := checker.Finish(); (report.ViolationsByRule["hard_dependency"] == 0) != test.isValid {
+			t.Errorf("%s: valid = %t, expected %t\n%s", name, !test.isValid, test.isValid, report.FormatViolations())
+		}
+	}
+}

@@ -17,6 +17,7 @@ const (
 	noBlocker           blockerKind = iota
 	nextWave                        // none
 	unheard                         // none
+	unheardDependency               // machine: that of the dependency
 	noCaller                        // service
 	preparing                       // service
 	starting                        // service
@@ -162,6 +163,9 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 		}
 	}
 	rejection := d.checkStart(id)
+	if found := d.services[placement.Service].unheardDependency; found.kind != noBlocker && rejection.Reason != ledger.ReasonMachine {
+		return found
+	}
 	if rejection.Reason == ledger.ReasonNone {
 		rejection = d.services[placement.Service].groupRejection
 	}
@@ -191,6 +195,23 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 		return blockerKey{reservation, d.hasStopped(&d.region), uint32(domain)}
 	}
 	return blockerKey{nextWave, d.hasStopped(&d.region), 0}
+}
+
+// findUnheardDependency takes a service whose dependencies are ready. It finds an unheard machine that one of them needs for min_ready.
+func (d *Diagnosis) findUnheardDependency(service region.ServiceID) blockerKey {
+	gate := d.state.CheckGate(service)
+	if gate.Reason != ledger.ReasonDependency {
+		return blockerKey{}
+	}
+	for _, ids := range [][]region.InstanceID{d.plan.Services[gate.Service].Instances, d.state.ListServiceReplacements(gate.Service)} {
+		for _, id := range ids {
+			machine := d.state.GetPlacement(id).Machine
+			if d.state.GetInstance(id).Phase.IsReady() && d.state.GetMachine(machine).Status == ledger.StatusUnheard {
+				return blockerKey{unheardDependency, d.hasMachineStopped(machine), uint32(machine)}
+			}
+		}
+	}
+	return blockerKey{}
 }
 
 func (d *Diagnosis) findPowerBlocker(domain region.DomainID, startWatts region.Milliwatts) blockerKey {

@@ -21,7 +21,8 @@ type causeRule struct {
 
 var causeRules = [blockerKindCount]causeRule{
 	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
-	unheard:             {client.CauseUnheard, target.Region, describeAs("grants wait until the leader has heard every confirmed machine again")},
+	unheard:             {client.CauseUnheard, target.Region, (*Diagnosis).describeUnheard},
+	unheardDependency:   {client.CauseUnheard, target.Machine, (*Diagnosis).describeUnheardDependency},
 	noCaller:            {client.CauseNoCaller, target.Service, (*Diagnosis).describeMissingCaller},
 	preparing:           {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
 	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
@@ -83,6 +84,19 @@ func (d *Diagnosis) describeNextWave(found *blocker, _ string) (string, []client
 	}
 	return "the scheduler holds the remaining capacity for a start_together group, or back from slow services" + d.nameSlowHolder(&d.region),
 		d.listSlowHolderSuggestions(&d.region)
+}
+
+func (d *Diagnosis) describeUnheard(found *blocker, _ string) (string, []client.Remedy) {
+	summary := "grants wait until the leader has heard every confirmed machine again"
+	if machine := d.state.GetPlacement(found.instance).Machine; d.state.GetMachine(machine).Status == ledger.StatusUnheard {
+		summary += ", such as " + d.plan.Machines[machine].Name
+	}
+	return summary, nil
+}
+
+func (d *Diagnosis) describeUnheardDependency(found *blocker, name string) (string, []client.Remedy) {
+	return formatText("a dependency of %s is ready on machine %s, which the leader has not heard with a current view; "+
+		"if that lasts, its agent gets no updates or cannot fetch the plan", d.plan.GetService(found.instance).Name, name), nil
 }
 
 func (d *Diagnosis) describeStarting(found *blocker, name string) (string, []client.Remedy) {

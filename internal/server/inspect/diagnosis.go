@@ -75,6 +75,8 @@ type serviceWait struct {
 	instance region.InstanceID
 
 	gate wait
+	// unheardDependency is the result of findUnheardDependency, unless an edge is closed.
+	unheardDependency blockerKey
 	// closedEdges are in force, have region scope, and lead to a service below min_ready.
 	closedEdges []plan.Edge
 	localEdges  []*plan.Edge

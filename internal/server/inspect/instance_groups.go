@@ -141,6 +141,9 @@ func (d *Diagnosis) checkService(id region.ServiceID, builder *groupBuilder) {
 			result.closedEdges = append(result.closedEdges, *edge)
 		}
 	}
+	if len(result.closedEdges) == 0 {
+		result.unheardDependency = d.findUnheardDependency(id)
+	}
 	// A plan change may have made it replace: never while its replacement runs.
 	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
 	result.missingCount = d.countMissing(id)

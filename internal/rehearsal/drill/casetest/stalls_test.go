@@ -51,16 +51,17 @@ func explainStall(t *testing.T, cluster *drilltest.Cluster, subject string) stri
 type stallExample struct {
 	liveMachineCount int
 	expectedCause    string
+	reportedCause    string // the same in the words of lumen report
 }
 
 func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 	runVariants(t, map[string]stallExample{
-		"hard-cycle":     {4, "db -> dns -> db"},
-		"dark-domain":    {2, "all 2 machines of domain rack-b"},
-		"dark-machine":   {3, "machine m3 has been silent"},
-		"crash-loop":     {4, "db/0 on m3 has failed 3 attempts"},
-		"low-budget":     {4, "the budget of rack-b is too low"},
-		"stranded-power": {3, "m4 holds 100 W"},
+		"hard-cycle":     {4, "db -> dns -> db", "on a cycle of hard dependencies"},
+		"dark-domain":    {2, "all 2 machines of domain rack-b", "2 of 4 machines, such as m3"},
+		"dark-machine":   {3, "machine m3 has been silent", "machine m3"},
+		"crash-loop":     {4, "db/0 on m3 has failed 3 attempts", "max_attempts 3"},
+		"low-budget":     {4, "the budget of rack-b is too low", "domain rack-b"},
+		"stranded-power": {3, "m4 holds 100 W", "m4"},
 	}, func(t *testing.T, example stallExample) {
 		directory := filepath.Join("../../../../examples/stalls", filepath.Base(t.Name()))
 		files := map[string]string{}
@@ -78,6 +79,7 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 		cluster.WaitUntil(func() bool {
 			return strings.Contains(readText(cluster.GetLayout().GetNodeDirectory("ledger-1"), drill.LogFile), example.expectedCause)
 		})
+		expectViewsToAgree(t, cluster, client.StateStalled, example.expectedCause, example.reportedCause)
 
 		// The first remedy, and the moves that need it.
 		for index, remedy := range regexp.MustCompile(`\$ (lumen .*)`).FindAllStringSubmatch(explanation, -1) {
@@ -87,6 +89,7 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 		}
 		waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
 		runWithCurrentData(t, cluster, 0, "lumen status && lumen explain db && lumen explain m3 && lumen explain site")
+		expectViewsToAgree(t, cluster, client.StateServing, "", "")
 		if result := cluster.Finish(); result.Violations > 0 {
 			t.Error(result.FormatViolations())
 		}

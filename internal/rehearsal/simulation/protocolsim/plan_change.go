@@ -189,7 +189,7 @@ func (s *simulation) undoPlanChanges() string {
 	}
 	for _, id := range s.listEmulatedInstances() {
 		placement := s.emulator.GetPlacement(id)
-		if placement.IsRemoved && s.emulator.GetState(id).Phase.IsOpen() && (!id.IsReplacement() || !latest.DeclaresGatedPlacement(placement)) {
+		if placement.IsRemoved && s.emulator.GetState(id).Phase.IsOpen() && (!id.IsReplacement() || !s.isFirstGatedPlacement(placement)) {
 			return "the removed instance " + latest.FormatInstance(id) + " is not stopped"
 		}
 	}
@@ -199,4 +199,11 @@ func (s *simulation) undoPlanChanges() string {
 		return moved.name + " reboots"
 	}
 	return ""
+}
+
+// isFirstGatedPlacement reports whether the first manifest declares a gated instance with the service, machine and port of added.
+func (s *simulation) isFirstGatedPlacement(added plan.Instance) bool {
+	services := s.manifest.Services
+	return int(added.Service) < len(services) && services[added.Service].Type == manifest.TypeGated &&
+		slices.Contains(services[added.Service].Instances, manifest.Instance{Machine: added.Machine, Port: added.Port})
 }
