@@ -259,3 +259,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A trace that was cut between two rows passed](reading-truncated-trace.md)
 - [`lumen explain` did not name a machine that cannot fetch the plan](reading-unheard-dependency.md)
 - [Instances of a machine that never booted counted as startable](reading-machine-cut-before-boot.md)
+- [The report and the status gave different serving times beside a dead machine](reading-serving-time-beside-dead-machine.md)

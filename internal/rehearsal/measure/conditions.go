@@ -43,13 +43,19 @@ func (t *Tracker) visitServiceSets(id region.ServiceID, visit func(*serviceSet))
 }
 
 func (t *Tracker) updateConditions() {
+	t.updateTime = t.now
+	t.evaluateConditions()
+}
+
+// evaluateConditions dates each change at updateTime.
+func (t *Tracker) evaluateConditions() {
 	startable := t.analysis.StartableCount
 	hasInstances := startable-t.pendingInstances >= countServingInstances(startable)
 	t.progress.Settled = t.reachableServices.isReady() && hasInstances
-	t.serving.update(t.admittedServices.isReady() && hasInstances, t.now)
-	t.settled.update(t.progress.Settled, t.now)
-	t.priority0.update(t.priority0Services.isReady(), t.now)
-	t.complete.update(startable > 0 && t.pendingInstances == 0, t.now)
+	t.serving.update(t.admittedServices.isReady() && hasInstances, t.updateTime)
+	t.settled.update(t.progress.Settled, t.updateTime)
+	t.priority0.update(t.priority0Services.isReady(), t.updateTime)
+	t.complete.update(startable > 0 && t.pendingInstances == 0, t.updateTime)
 }
 
 func (t *Tracker) describeRemainder() string {

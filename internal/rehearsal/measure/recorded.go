@@ -25,7 +25,7 @@ func (t *Tracker) AbandonMachine(machine region.MachineID) {
 		}
 		t.analysis.StartableCount += setFlag(&t.analysis.Startable[id], false)
 	}
-	t.updateConditions()
+	t.evaluateConditions() // as in lumen status, the wait for the machine does not count
 }
 
 // OrderDescriber returns the order of an operator that keeps an instance from starting, or "".

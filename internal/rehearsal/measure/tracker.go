@@ -84,6 +84,7 @@ type Tracker struct {
 	// The services that serving_seconds, settled_seconds and priority0_seconds require.
 	admittedServices, reachableServices, priority0Services serviceSet
 	serving, settled, priority0, complete                  condition
+	updateTime                                             time.Duration // of the last change of a ready count or of min_ready
 	// expectedProgress is the latest time of any progress so far, or of one that is due.
 	expectedProgress time.Duration
 	// expectedStartCount omits the starts of a crash loop, which would move the stall deadline back and forth.

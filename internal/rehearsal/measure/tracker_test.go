@@ -130,3 +130,15 @@ func TestKnownNoServingTimeIfAMachineDiesAfterItsBoot(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, result.ServingSeconds == nil, "a run has no serving_seconds although lumen status says SERVING")
 }
+
+func TestServingTimeOmitsTheWaitForAnAbandonedMachine(t *testing.T) {
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m1, m2], min_ready: 1}`, "")
+	tracker := NewTrackerWithoutTightBounds(topology.New(declared), played, 0, 1)
+	for _, event := range historytest.ParseEvents(t, declared, "1 start+ready db/0; 2 start db/1; 50 power_off m2") {
+		tracker.Observe(&event)
+	}
+	tracker.AbandonMachine(1)
+	if actual := *tracker.Finish(historytest.ToInstant(200)).ServingSeconds; actual != 1 {
+		t.Errorf("serving_seconds = %v, expected 1", actual)
+	}
+}

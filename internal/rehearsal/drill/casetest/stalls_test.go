@@ -59,7 +59,7 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 		"hard-cycle":     {4, "db -> dns -> db", "on a cycle of hard dependencies"},
 		"dark-domain":    {2, "all 2 machines of domain rack-b", "2 of 4 machines, such as m3"},
 		"dark-machine":   {3, "machine m3 has been silent", "machine m3"},
-		"crash-loop":     {4, "db/0 on m3 has failed 3 attempts", "max_attempts 3"},
+		"crash-loop":     {4, "db/0 on m3 has failed 3 attempts", "db/0: every attempt fails"},
 		"low-budget":     {4, "the budget of rack-b is too low", "domain rack-b"},
 		"stranded-power": {3, "m4 holds 100 W", "m4"},
 	}, func(t *testing.T, example stallExample) {
@@ -79,7 +79,8 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 		cluster.WaitUntil(func() bool {
 			return strings.Contains(readText(cluster.GetLayout().GetNodeDirectory("ledger-1"), drill.LogFile), example.expectedCause)
 		})
-		expectViewsToAgree(t, cluster, client.StateStalled, example.expectedCause, example.reportedCause)
+		// A browser may start after replace_after, when stranded power has become a shortage that names no machine.
+		expectStallInAllViews(t, cluster, strings.Replace(example.expectedCause, "m4 holds 100 W", "silent machines", 1), example.reportedCause)
 
 		// The first remedy, and the moves that need it.
 		for index, remedy := range regexp.MustCompile(`\$ (lumen .*)`).FindAllStringSubmatch(explanation, -1) {
@@ -89,7 +90,7 @@ func TestSuggestedCommandsEndExampleStalls(t *testing.T) {
 		}
 		waitForProgress(cluster, func(progress *client.Progress) bool { return progress.State == client.StateServing })
 		runWithCurrentData(t, cluster, 0, "lumen status && lumen explain db && lumen explain m3 && lumen explain site")
-		expectViewsToAgree(t, cluster, client.StateServing, "", "")
+		compareReport(t, cluster, client.StateServing)
 		if result := cluster.Finish(); result.Violations > 0 {
 			t.Error(result.FormatViolations())
 		}
