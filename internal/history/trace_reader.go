@@ -1,9 +1,6 @@
 package history
 
 import (
-	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -13,15 +10,6 @@ import (
 )
 
 var traceKinds = []Kind{ProcessStart, ProcessReady, ProcessWarm, ProcessExit, PreparationStart, PreparationExit}
-
-// ErrTraceTruncated is the error for valid rows that include the first of a TraceWriter, but not its last.
-var ErrTraceTruncated = errors.New("the trace is truncated: it lacks its last row")
-
-// hasPadding reports whether seconds is a time in milliseconds that zeros extend to decimalCount decimals.
-func hasPadding(seconds string, decimalCount int) bool {
-	_, decimals, _ := strings.Cut(seconds, ".")
-	return len(decimals) == decimalCount && strings.Trim(decimals[rowDecimals:], "0") == ""
-}
 
 // ReadTrace calls visit with each row of a trace CSV and its line, as an event of a run whose origin
 // is 0. It stops when visit returns false, or with an error at the first invalid row.
@@ -44,7 +32,6 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 	}
 	var defects input.ErrorList
 	var previous time.Duration
-	isFirstRow, lacksLastRow := true, false
 	columns := input.Columns{Required: traceColumns}.WithNames(map[string]*input.NameIndex{"service": services, "machine": machines})
 	input.ReadTable(path, &defects, columns, func(row input.Record) bool {
 		elapsed := row.Require("seconds").ParseSeconds(previous)
@@ -52,9 +39,6 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 			row.Get("seconds").Reportf("seconds %v is below the previous row's %v; a trace must be in time order", elapsed.Seconds(), previous.Seconds())
 		}
 		previous = elapsed
-		// Any other format of a time shows the last row, or another writer.
-		seconds := row.Get("seconds").ParseText()
-		isFirstRow, lacksLastRow = false, isFirstRow && hasPadding(seconds, firstRowDecimals) || lacksLastRow && hasPadding(seconds, rowDecimals)
 		service, _ := services.Resolve(row.Get("service"))
 		machine, _ := machines.Resolve(row.Get("machine"))
 		event := Event{
@@ -69,12 +53,7 @@ func ReadTrace(path string, declared *manifest.Manifest, speed clock.Speed, visi
 		if count := replaceableCounts[event.Service]; count > 0 {
 			event.Index = region.NewReplacementOrdinal(SplitIndex(event.Index, count))
 		}
-		continues := visit(event, row.Position().Line)
-		lacksLastRow = lacksLastRow && continues
-		return continues
+		return visit(event, row.Position().Line)
 	})
-	if lacksLastRow && len(defects.Errors) == 0 {
-		return fmt.Errorf("%s: %w", path, ErrTraceTruncated)
-	}
 	return defects.Err()
 }

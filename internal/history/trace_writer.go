@@ -2,10 +2,8 @@ package history
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,24 +18,20 @@ var (
 	traceEventNames = [...]string{ProcessStart: "start", ProcessReady: "ready", ProcessWarm: "warm", ProcessExit: "exit", PreparationStart: "prepare", PreparationExit: "prepared"}
 )
 
-// Outside tools fix a trace's columns and events, so it can have no end record. Zeros after the milliseconds mark its first and last rows instead.
-const firstRowDecimals, lastRowDecimals, rowDecimals = 4, 5, 3
-
 // TraceWriter writes the trace CSV. Names in a valid manifest need no quoting.
 type TraceWriter struct {
-	output       *bufio.Writer
-	declared     *manifest.Manifest
-	origin       clock.Instant
-	speed        clock.Speed
-	row          []byte // the latest, which is written once it is known whether it is the last
-	decimalCount int    // of row, unless it is the last
+	output   *bufio.Writer
+	declared *manifest.Manifest
+	origin   clock.Instant
+	speed    clock.Speed
+	row      []byte
 }
 
 // NewTraceWriter returns a buffered writer. Close reports the first error of any write.
 func NewTraceWriter(output io.Writer, declared *manifest.Manifest, origin clock.Instant, speed clock.Speed) *TraceWriter {
 	buffered := bufio.NewWriterSize(output, bufferBytes)
 	_, _ = buffered.WriteString(strings.Join(traceColumns, ",") + "\n")
-	return &TraceWriter{output: buffered, declared: declared, origin: origin, speed: speed, decimalCount: firstRowDecimals}
+	return &TraceWriter{output: buffered, declared: declared, origin: origin, speed: speed}
 }
 
 // SetManifest replaces the manifest by one that extends it.
@@ -48,7 +42,6 @@ func (w *TraceWriter) Write(event Event) {
 	if int(event.Kind) >= len(traceEventNames) || traceEventNames[event.Kind] == "" {
 		return
 	}
-	w.flushRow(w.decimalCount)
 	milliseconds := w.speed.ToScenario(max(0, event.Time.Sub(w.origin))).Round(time.Millisecond).Milliseconds()
 	row := strconv.AppendInt(w.row[:0], milliseconds/1000, 10)
 	row = append(row, '.', byte('0'+milliseconds/100%10), byte('0'+milliseconds/10%10), byte('0'+milliseconds%10))
@@ -58,20 +51,11 @@ func (w *TraceWriter) Write(event Event) {
 	row = append(append(row, ','), w.declared.Machines[event.Machine].Name...)
 	row = strconv.AppendUint(append(row, ','), uint64(event.Generation), 10)
 	w.row = append(row, '\n')
-}
-
-func (w *TraceWriter) flushRow(decimalCount int) {
-	if len(w.row) == 0 {
-		return
-	}
-	padding := bytes.Repeat([]byte("0"), decimalCount-rowDecimals)
-	_, _ = w.output.Write(slices.Insert(w.row, bytes.IndexByte(w.row, ','), padding...)) // bufio.Writer keeps the error for Flush
-	w.row, w.decimalCount = w.row[:0], rowDecimals
+	_, _ = w.output.Write(w.row) // bufio.Writer keeps the error for Flush
 }
 
 // Close flushes the rows. It does not close the underlying writer.
 func (w *TraceWriter) Close() error {
-	w.flushRow(lastRowDecimals)
 	if err := w.output.Flush(); err != nil {
 		return fmt.Errorf("write trace: %w", err)
 	}

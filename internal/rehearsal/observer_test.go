@@ -71,10 +71,10 @@ func TestTraceDatesLateWarmRecordByItsWarmup(t *testing.T) {
 	result, _ := observeEvents(t, config, historytest.ParseEvents(t, declared,
 		"100 boot+register+accept m2; 100.0042 grant+start cache/0; 101 ready cache/0; 103.1 grant+start cache/1; 103.4 warm cache/0"))
 	const expected = `seconds,event,service,index,machine,generation
-0.0420,start,cache,0,m2,1
+0.042,start,cache,0,m2,1
 10.000,ready,cache,0,m2,1
 30.000,warm,cache,0,m2,1
-31.00000,start,cache,1,m2,1
+31.000,start,cache,1,m2,1
 `
 	if trace.String() != expected || result.Violations != 0 {
 		t.Errorf("trace =\n%s%sexpected no violation and\n%s", &trace, result.FormatViolations(), expected)

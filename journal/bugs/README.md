@@ -256,7 +256,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A host that missed the beginning of a CA rotation was locked out](repair-15-host-off-during-ca-rotation.md)
 - [An argument with an anchor lost its leading "! "](reading-tag-after-anchor.md)
 - [A CSV file with a comma after every row was refused](reading-trailing-comma.md)
-- [A trace that was cut between two rows passed](reading-truncated-trace.md)
+- [A trace that is cut between two rows passes](reading-truncated-trace.md)
 - [`lumen explain` did not name a machine that cannot fetch the plan](reading-unheard-dependency.md)
 - [Instances of a machine that never booted counted as startable](reading-machine-cut-before-boot.md)
 - [The report and the status gave different serving times beside a dead machine](reading-serving-time-beside-dead-machine.md)

@@ -1,8 +1,7 @@
-# A trace that was cut between two rows passed
+# A trace that is cut between two rows passes
 
 - **Found by:** a model testing reports.
-- **Symptom:** `lumen verify` exited 0.
-- **Cause:** A prefix of a trace was a valid trace. Outside tools fix the columns and events, so no end record can be added.
-- **Fix:** The first and the last row are marked by trailing zeros in `seconds`. A trace with only the first mark is truncated.
-- **Cost:** Two rows of a trace have more than three decimals. Traces of earlier releases have no marks.
-- **Test:** `TestTraceThatIsCutBetweenRowsIsRefused`.
+- **Symptom:** `lumen verify` exits 0.
+- **Cause:** A prefix of a trace is the valid trace of a shorter run. Outside tools read and write the format, so it can get no end record.
+- **Fix:** None. Trailing zeros in `seconds` of the first and the last row did detect a cut, but broke a reader that compares times as text.
+- **Test:** `TestKnownTraceThatIsCutBetweenRowsPasses`, expected to fail.

@@ -124,9 +124,5 @@ func checkTrace(layout *topology.Topology, path string, options FileOptions) (Re
 	if readError == nil && checker.eventNumber == 0 && len(layout.Order) > 0 {
 		readError = fmt.Errorf("%s: the trace has no row after its header, so it is truncated or no instance started; there is nothing to check", path)
 	}
-	report := checker.Finish()
-	if report.Violations > 0 && errors.Is(readError, history.ErrTraceTruncated) { // as after the deletion of rows to test a checker
-		return report, nil
-	}
-	return report, readError
+	return checker.Finish(), readError
 }

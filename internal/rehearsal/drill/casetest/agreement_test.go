@@ -83,11 +83,12 @@ func TestViewsAgreeOnALostQuorumAndADeadMachine(t *testing.T) {
 	leader, others := cluster.WaitForLeader()
 	cluster.WaitUntil(func() bool { return cluster.GetStatus().Nodes[others[1]-1].CommitIndex >= ledgerIndex })
 	restartNodes := cluster.BeginNodeFault(scenario.KillMajority, leader, others[0])
-	waitForAge := func(seconds float64) {
+	waitForAge := func(seconds float64) (old *client.LastKnown) {
 		cluster.WaitUntil(func() bool {
-			old := cluster.GetStatus().LastKnown
+			old = cluster.GetStatus().LastKnown
 			return old != nil && old.AgeSeconds != nil && *old.AgeSeconds > seconds
 		})
+		return old
 	}
 	waitForAge(1)
 	t.Run("no quorum", func(t *testing.T) {
@@ -95,7 +96,7 @@ func TestViewsAgreeOnALostQuorumAndADeadMachine(t *testing.T) {
 		page.WaitForText("#summary", "The present state is unknown")
 		page.WaitForText("main", "would finish last with unlimited power")
 		// The data's position in the recovery does not advance with its age. A diagnosis is cached for 2 s.
-		before := cluster.GetStatus().LastKnown
+		before := waitForAge(1)
 		waitForAge(*before.AgeSeconds + 2)
 		page.Open(browsertest.Evaluate[string](page, `location.origin + location.pathname + '?again'`))
 		page.WaitForText("#summary", "These figures are from "+browsertest.Evaluate[string](page, "formatDuration(%s)", before.Progress.ElapsedSeconds))
