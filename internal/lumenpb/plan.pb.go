@@ -582,34 +582,33 @@ func (x *PlanMachines) GetFirstIssueIndexes() []uint64 {
 }
 
 type PlanService struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Admission            uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
-	Type                 uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	MinReady             int64                  `protobuf:"varint,3,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
-	Priority             int64                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	StartMilliwatts      int64                  `protobuf:"varint,5,opt,name=start_milliwatts,json=startMilliwatts,proto3" json:"start_milliwatts,omitempty"`
-	RunMilliwatts        int64                  `protobuf:"varint,6,opt,name=run_milliwatts,json=runMilliwatts,proto3" json:"run_milliwatts,omitempty"`
-	WarmupNs             int64                  `protobuf:"varint,7,opt,name=warmup_ns,json=warmupNs,proto3" json:"warmup_ns,omitempty"`
-	StartEstimateNs      int64                  `protobuf:"varint,8,opt,name=start_estimate_ns,json=startEstimateNs,proto3" json:"start_estimate_ns,omitempty"`
-	StartTimeoutNs       int64                  `protobuf:"varint,9,opt,name=start_timeout_ns,json=startTimeoutNs,proto3" json:"start_timeout_ns,omitempty"`
-	StopTimeoutNs        int64                  `protobuf:"varint,10,opt,name=stop_timeout_ns,json=stopTimeoutNs,proto3" json:"stop_timeout_ns,omitempty"`
-	SoftTimeoutNs        int64                  `protobuf:"varint,11,opt,name=soft_timeout_ns,json=softTimeoutNs,proto3" json:"soft_timeout_ns,omitempty"`
-	MaxAttempts          int64                  `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
-	MaxStarts            int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
-	MaxDependentStarts   int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
-	StartTogether        uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
-	Replace              uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
-	UnreadyTimeoutNs     int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
-	RemovedCount         uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
-	LaunchChangeCount    uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
-	HasExecProbe         bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
-	ProbePort            uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
-	MayIgnorePreemption  bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
-	Prepare              *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	ReclaimedCount       uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
-	OrphanDirectoryCount uint32                 `protobuf:"varint,212,opt,name=orphan_directory_count,json=orphanDirectoryCount,proto3" json:"orphan_directory_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Admission           uint32                 `protobuf:"varint,1,opt,name=admission,proto3" json:"admission,omitempty"`
+	Type                uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	MinReady            int64                  `protobuf:"varint,3,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
+	Priority            int64                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	StartMilliwatts     int64                  `protobuf:"varint,5,opt,name=start_milliwatts,json=startMilliwatts,proto3" json:"start_milliwatts,omitempty"`
+	RunMilliwatts       int64                  `protobuf:"varint,6,opt,name=run_milliwatts,json=runMilliwatts,proto3" json:"run_milliwatts,omitempty"`
+	WarmupNs            int64                  `protobuf:"varint,7,opt,name=warmup_ns,json=warmupNs,proto3" json:"warmup_ns,omitempty"`
+	StartEstimateNs     int64                  `protobuf:"varint,8,opt,name=start_estimate_ns,json=startEstimateNs,proto3" json:"start_estimate_ns,omitempty"`
+	StartTimeoutNs      int64                  `protobuf:"varint,9,opt,name=start_timeout_ns,json=startTimeoutNs,proto3" json:"start_timeout_ns,omitempty"`
+	StopTimeoutNs       int64                  `protobuf:"varint,10,opt,name=stop_timeout_ns,json=stopTimeoutNs,proto3" json:"stop_timeout_ns,omitempty"`
+	SoftTimeoutNs       int64                  `protobuf:"varint,11,opt,name=soft_timeout_ns,json=softTimeoutNs,proto3" json:"soft_timeout_ns,omitempty"`
+	MaxAttempts         int64                  `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	MaxStarts           int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
+	MaxDependentStarts  int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
+	StartTogether       uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
+	Replace             uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
+	UnreadyTimeoutNs    int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
+	RemovedCount        uint32                 `protobuf:"varint,30,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	LaunchChangeCount   uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
+	HasExecProbe        bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
+	ProbePort           uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
+	MayIgnorePreemption bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
+	Prepare             *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	ReclaimedCount      uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PlanService) Reset() {
@@ -806,13 +805,6 @@ func (x *PlanService) GetPrepare() *PlanPreparation {
 func (x *PlanService) GetReclaimedCount() uint32 {
 	if x != nil {
 		return x.ReclaimedCount
-	}
-	return 0
-}
-
-func (x *PlanService) GetOrphanDirectoryCount() uint32 {
-	if x != nil {
-		return x.OrphanDirectoryCount
 	}
 	return 0
 }
@@ -1089,7 +1081,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
 	"spareSlots\x12.\n" +
 	"\x13first_issue_indexes\x18\n" +
-	" \x03(\x04R\x11firstIssueIndexes\"\xd6\a\n" +
+	" \x03(\x04R\x11firstIssueIndexes\"\x9f\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1117,8 +1109,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"probe_port\x18e \x01(\rR\tprobePort\x123\n" +
 	"\x15may_ignore_preemption\x18\x8c\x01 \x01(\bR\x13mayIgnorePreemption\x124\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\x12(\n" +
-	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\x125\n" +
-	"\x16orphan_directory_count\x18\xd4\x01 \x01(\rR\x14orphanDirectoryCount\"q\n" +
+	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\"q\n" +
 	"\x0fPlanPreparation\x12\x1f\n" +
 	"\vestimate_ns\x18\x01 \x01(\x03R\n" +
 	"estimateNs\x12\x1e\n" +

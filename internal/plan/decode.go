@@ -217,7 +217,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 		p.Services[id].MayIgnorePreemption = row.MayIgnorePreemption
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount
 		p.Services[id].HasExecProbe, p.Services[id].ReclaimedCount = row.HasExecProbe, row.ReclaimedCount
-		p.Services[id].ProbePort, p.Services[id].OrphanDirectoryCount = uint16(row.ProbePort), row.OrphanDirectoryCount
+		p.Services[id].ProbePort = uint16(row.ProbePort)
 	}
 	return nil
 }

@@ -129,8 +129,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		HasExecProbe:       service.HasExecProbe,
 		ProbePort:          uint32(service.ProbePort),
 
-		MayIgnorePreemption:  service.MayIgnorePreemption,
-		OrphanDirectoryCount: service.OrphanDirectoryCount,
+		MayIgnorePreemption: service.MayIgnorePreemption,
 	}
 }
 

@@ -126,10 +126,11 @@ func (s *Successor) precedesLaterDuplicate(id region.InstanceID) bool {
 }
 
 // guardsDirectory reports whether a row has the data of a declared instance that has moved to another machine. Without the row,
-// a sibling that moves there would get that directory, or the instance itself would skip it as an orphan.
+// a sibling that moves there would get that directory.
 func (s *Successor) guardsDirectory(id region.InstanceID) bool {
 	row, laterRow, service := s.active.Instances[id], s.active.laterRows[id], s.active.GetService(id)
-	return service.hasData() && (len(service.Instances) > 1 || service.OrphanDirectoryCount > 0) && s.active.IsDeclared(laterRow) &&
+	hasData := service.Replace == manifest.ReplaceNever && service.Type != manifest.TypeGated
+	return hasData && len(service.Instances) > 1 && s.active.IsDeclared(laterRow) &&
 		s.active.Instances[laterRow].Machine != row.Machine && !s.next.Machines[row.Machine].IsRemoved
 }
 

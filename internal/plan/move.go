@@ -62,7 +62,7 @@ func (s *Successor) MoveAll(placements []Placement) {
 		moved := s.active.Instances[placement.ID]
 		destination := &p.Services[moved.Service].Instances[moved.Index]
 		if *destination == noInstance {
-			*destination = allocator.allocateMovedRow(placement)
+			*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
 		}
 		if origin := origins[placement.ID]; origin != *destination {
 			p.Moves = append(p.Moves, Move{origin, *destination})

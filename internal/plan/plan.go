@@ -108,8 +108,6 @@ type Service struct {
 	ProbePort         uint16              // that its probe declares at the machine's address; 0 in a plan of an earlier release
 	// MayIgnorePreemption is set for a gated service without a stop_command. It is false in the plans of earlier releases.
 	MayIgnorePreemption bool
-	// OrphanDirectoryCount is 0 where countOrphanDirectories can derive it.
-	OrphanDirectoryCount uint32
 }
 
 // Instance is one placement.

@@ -100,7 +100,6 @@ func (s *Successor) Build() (*Plan, error) {
 	}
 	s.assignDirectories()
 	s.assignLaterRows()
-	s.assignOrphanDirectoryCounts()
 	s.assignFirstIssueIndexes()
 	return p, nil
 }

@@ -180,6 +180,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A soft edge with machine scope was timed for the whole region](large-04-machine-scope-soft-edges.md)
 - [A move gave an instance a sibling's data directory](plans-70-move-takes-sibling-directory.md)
 - [A reused row lost the record of its data directory](plans-71-row-reuse-loses-directory.md)
+- [A move skipped a directory number on a fresh machine](plans-72-move-skips-directory-number.md)
 - [A start was preempted during a pause](scheduler-14-preemption-in-pause.md)
 - [A start that never came kept its reservation](scheduler-06-reservation-without-start.md)
 - [A lowered budget left out the dependents of a running service](scheduler-08-lowered-budget.md)

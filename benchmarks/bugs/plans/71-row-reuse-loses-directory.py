@@ -51,22 +51,7 @@ def check_sibling(cluster, reuses_row):
     return f"db/1 has the new directory {actual}"
 
 
-def check_removed_sibling(cluster, reuses_row):
-    """A manifest removes db/1 from m2, and db/0 moves there later."""
-    start_plan(cluster, [SHARDS], MACHINE_NAMES)
-    wait_for_endpoints(cluster, "db", ["m1:5000", "m2:5000"])
-    former = get_latest_launch(cluster, "db", "m2")["directory_name"]
-    apply_services(cluster, [DB])
-    others = ["m3"] if reuses_row else []
-    apply_services(cluster, [DB | {"machines": ["m1", *others]}])
-    require_success(stop_and_move(cluster, "db/0", "m2"))
-    wait_for_endpoints(cluster, "db", [f"{name}:5000" for name in ("m2", *others)])
-    actual = get_latest_launch(cluster, "db", "m2")["directory_name"]
-    require(actual != former, f"db/0 is ready on m2 in {actual}, which has the data of the removed db/1")
-    return f"db/0 has the new directory {actual}"
-
-
 run_cases({
     f"{kind}-{name}": partial(function, reuses_row=kind == "trigger")
-    for name, function in {"rollback": check_rollback, "sibling": check_sibling, "removal": check_removed_sibling}.items() for kind in ("trigger", "control")
+    for name, function in {"rollback": check_rollback, "sibling": check_sibling}.items() for kind in ("trigger", "control")
 })
