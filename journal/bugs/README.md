@@ -261,3 +261,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [`lumen explain` did not name a machine that cannot fetch the plan](reading-unheard-dependency.md)
 - [Instances of a machine that never booted counted as startable](reading-machine-cut-before-boot.md)
 - [The report and the status gave different serving times beside a dead machine](reading-serving-time-beside-dead-machine.md)
+- [A pod that joined a grant kept the probe of another revision](gated-40-joined-pod-keeps-probe.md)
+- [A unit that was probed through another unit never became ready](gated-41-probe-through-proxy.md)
+- [The import refused an order between units on different machines](connectors-40-order-across-machines.md)
+- [The approval of a small hold reset the removal window](connectors-41-approval-resets-window.md)

@@ -208,6 +208,8 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 	// The ledger may have released the start_watts of an adopted grant (P2), and a join is a start (P1).
 	case !call.mayJoin || a.record.Phase != region.PhaseStarting || a.gated.isTracked != (call.caller.pid != 0) || a.checkPreconditions() != nil:
 		a.gated.finalPhase = region.PhaseReturned
+	case call.caller.Revision != a.record.Caller.Revision: // the attempt has the probe of its first caller's revision
+		a.gated.finalPhase = region.PhaseReturned
 	default:
 		a.record.Caller = call.caller.CallerRecord
 		a.supervisor.mutex.Lock()

@@ -117,3 +117,13 @@ func TestPassedCallerIsProbedAtItsOwnAddress(t *testing.T) {
 	m.Observe([]region.InstanceID{0})
 	m.expectGrantPhases(observed, region.PhaseObserved)
 }
+
+func TestRepeatedCallOfAnotherRevisionReturnsTheGrant(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	m.grantCaller(t, CallerRecord{Service: "db", ID: "db-0", Revision: "new"})
+	caller := newRefusedCaller(t)
+	caller.Revision = "old"
+	m.RepeatCall(firstGrant, caller, true)
+	m.expectPhases(region.PhaseReturned)
+}

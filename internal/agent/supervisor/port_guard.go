@@ -130,9 +130,10 @@ func findOtherHolder(spec Spec, sharers map[region.InstanceID]Spec, isHolder map
 	if slices.ContainsFunc(cgroups, spec.isUnitCgroup) {
 		return nil
 	}
+	probesOwnPort := cmp.Or(spec.Probe.Port, spec.Port) == spec.Port // otherwise the probe may go through another unit, such as a proxy
 	for id, sharer := range sharers {
 		// The processes of an external instance have no marker. A gated one may have its own address.
-		if isHolder[id] || slices.ContainsFunc(cgroups, sharer.isUnitCgroup) || sharer.Type == manifest.TypeExternal && !spec.isExternal() {
+		if isHolder[id] || probesOwnPort && slices.ContainsFunc(cgroups, sharer.isUnitCgroup) || sharer.Type == manifest.TypeExternal && !spec.isExternal() {
 			return &sharer
 		}
 	}

@@ -27,6 +27,16 @@ func TestListenerOfAnotherUnitPassesNoProbe(t *testing.T) {
 	}
 }
 
+// G5
+func TestUnitMayBeProbedThroughAnotherUnit(t *testing.T) {
+	t.Parallel()
+	spec, proxy := newPodSpec(0), newPodSpec(8000)
+	spec.Probe.Port, proxy.ServiceName = 8000, "proxy"
+	if holder := findOtherHolder(spec, map[region.InstanceID]Spec{1: proxy}, nil, []string{"/system.slice/proxy.service"}); holder != nil {
+		t.Errorf("the listener of %s fails the probe, expected it to pass", holder.ServiceName)
+	}
+}
+
 func TestKnownListenerWithoutMarkerOrUnitPassesTwoProbes(t *testing.T) {
 	t.Parallel()
 	caller, port := listenAsPod(t, "db-0")

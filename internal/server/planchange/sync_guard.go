@@ -125,7 +125,7 @@ func filterPeaks(state *ledger.State, peaks []ledger.SizePeak, startTime time.Du
 	switch {
 	case findHold(state).ID != 0: // a hold does not expire
 		startTime = 0
-	case state.SyncRecord().Hold.IsApproved:
+	case hasApprovedDecrease(state.SyncRecord()):
 		return nil
 	}
 	for _, version := range state.ListPlanVersions() {
@@ -134,6 +134,12 @@ func filterPeaks(state *ledger.State, peaks []ledger.SizePeak, startTime time.Du
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(peaks), func(peak ledger.SizePeak) bool { return peak.Time < startTime })
+}
+
+// hasApprovedDecrease is false after the approval of a hold whose size was within the limits, such as for one hard dependency.
+func hasApprovedDecrease(record ledger.SyncRecord) bool {
+	size := record.Hold.Size
+	return record.Hold.IsApproved && (describeLargeDecrease(mergePeaks(record.Peaks), size) != "" || losesMajority(record.OverallPeak.Size, size))
 }
 
 // addPeak modifies peaks.

@@ -249,3 +249,14 @@ func TestPlanStatusFollowsTheReportsOfASync(t *testing.T) {
 	expectState(client.SyncReport{ConfirmedVersion: 1}, 0, client.SyncHeld, false)
 	l.expectRefusal(l.commitRecord(RecordSyncReport(l.State, l.now, &client.SyncReport{Drift: client.Drift{SetAside: make([]string, client.MaxSyncItems+1)}})), "100 items")
 }
+
+// SY4
+func TestApprovalOfASmallRemovalKeepsThePeaks(t *testing.T) {
+	l := newSyncedLedger(t, 40)
+	services := fmt.Sprintf("services: [{name: web, type: gated, machines: [%s], depends_on: [db]}, {name: db, type: gated, machines: [m1]}]", strings.Repeat("m1,", 34))
+	l.expectRefusal(l.declarePlan(newSyncRequest(), regiontest.CompilePlan(t, formatSyncedMachines()+services)), "")
+	l.expectSync(34, "a hard dependency of web")
+	l.expectRefusal(l.commitRecord(ApproveHold(l.State, l.SyncRecord().Hold.ID)), "")
+	l.expectSync(34, "")
+	l.expectSync(28, "12 of 40 instances")
+}

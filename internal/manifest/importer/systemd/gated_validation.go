@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -38,13 +39,21 @@ func (t *translator) validateGatedUnits(merged *manifest.Manifest, units map[*ma
 	}
 	causes := findAddedRequirements(merged, orders, softOrders)
 	for _, order := range softOrders {
-		if cause, isFound := causes[order]; isFound {
+		if cause, isFound := causes[order]; isFound && sharesMachine(merged.Services[order.From].Instances, merged.Services[order.To].Instances) {
 			problems.Addf(orders[order].Position, "the soft edge %s -> %s cannot be waived: systemd holds %[1]s while %[2]s waits for %[3]s; "+
 				"remove this order from the units and declare the soft edge in the base file, or declare it there as a hard one",
 				merged.Services[order.To].Name, merged.Services[order.From].Name, merged.Services[cause].Name)
 		}
 	}
 	return problems.Err()
+}
+
+func sharesMachine(instances, others []manifest.Instance) bool {
+	hasInstance := map[region.MachineID]bool{}
+	for _, instance := range instances {
+		hasInstance[instance.Machine] = true
+	}
+	return slices.ContainsFunc(others, func(other manifest.Instance) bool { return hasInstance[other.Machine] })
 }
 
 // findAddedRequirements returns, for each of softOrders that has one, a service that the base file

@@ -30,7 +30,10 @@ func TestImportRefusesUnitThatTheDropInWouldBlock(t *testing.T) {
 		"cycle":             {order, "services: [{name: metrics, depends_on: [web]}]", orderError + "web"},
 		"shared":            {order, "services: [{name: metrics, depends_on: [db]}, {name: web, depends_on: [db]}]", noError},
 		"hard edge":         {order, "services: [{name: metrics, depends_on: [db]}, {name: web, depends_on: [metrics]}]", noError},
-		"orchestrator":      {order, "services: [{name: metrics, depends_on: [orchestrator]}]", noError},
+		"other machine": {order, "domains: [{name: site, budget_watts: 1000}]\n" +
+			"machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: m2, address: 127.1.0.2, domain: site}]\n" +
+			"services: [{name: metrics, machines: [m2], depends_on: [db]}, {name: db, machines: [m2]}, {name: web, machines: [m1]}]", noError},
+		"orchestrator": {order, "services: [{name: metrics, depends_on: [orchestrator]}]", noError},
 	} {
 		directory := t.TempDir()
 		for unit, prefix := range map[string]string{"web": test.unit, "metrics": "", "db": ""} {
