@@ -99,7 +99,7 @@ func TestViewsAgreeOnALostQuorumAndADeadMachine(t *testing.T) {
 		before := waitForAge(1)
 		waitForAge(*before.AgeSeconds + 2)
 		page.Open(browsertest.Evaluate[string](page, `location.origin + location.pathname + '?again'`))
-		page.WaitForText("#summary", "These figures are from "+browsertest.Evaluate[string](page, "formatDuration(%s)", before.Progress.ElapsedSeconds))
+		page.WaitForText("#summary", "These figures are from "+browsertest.Evaluate[string](page, "formatDuration(Math.round(%s))", before.Progress.ElapsedSeconds))
 		expectReportPage(t, page, buildReport(t, cluster), "No quorum: the present state is unknown", "The ledger has no leader")
 	})
 
