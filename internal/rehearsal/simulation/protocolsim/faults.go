@@ -78,6 +78,7 @@ type faultState struct {
 	finalOutageIndex      region.LedgerIndex // the last entry before the power cut that must end standby
 	enabledKinds          []faultKind
 	endTime               clock.Instant       // of the last fault
+	nextForcedPauseTime   clock.Instant       // see settings.forcesPauses
 	budgets               []region.Milliwatts // by domain: what the operator requests
 	crashedInstances      bitset.BitSet       // by instance: a fault has ended it after it was ready
 	unacknowledgedBudgets bitset.BitSet       // by domain: the last request has had no reply
@@ -118,7 +119,11 @@ func (s *simulation) runFaults() {
 // aimFault may inject a fault between a notable step of origin and its remaining effects, or just after them.
 func (s *simulation) aimFault(origin *host) {
 	switch {
-	case !s.isInFaultPhase() || !s.random.drawChance(s.settings.aimRate):
+	case !s.isInFaultPhase():
+	case s.settings.forcesPauses && s.now >= s.faults.nextForcedPauseTime && origin.process != nil && len(origin.process.effects) > 0:
+		s.faults.nextForcedPauseTime = s.now.Add(s.settings.meanFaultGap)
+		s.pauseProcess(origin, s.drawFaultDuration())
+	case !s.random.drawChance(s.settings.aimRate):
 	case s.random.drawChance(0.6):
 		s.injectFault(origin)
 	default:

@@ -30,6 +30,8 @@ type settings struct {
 	faultPhase, meanFaultGap time.Duration
 	// aimRate is the probability of a fault at each notable protocol step.
 	aimRate float64
+	// forcesPauses pauses a process at a notable step that has effects left, at most once per meanFaultGap. No seed draws it.
+	forcesPauses bool
 
 	maxLatency                             time.Duration
 	lossRate, duplicateRate, longDelayRate float64

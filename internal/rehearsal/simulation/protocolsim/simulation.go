@@ -66,8 +66,9 @@ type simulation struct {
 }
 
 // Run simulates one seed. If trace is not nil, it receives the region and each fault and event.
-func Run(seed uint64, trace io.Writer) (result Result) {
-	s := newSimulation(seed, trace)
+func Run(seed uint64, trace io.Writer) Result { return newSimulation(seed, trace).runPhases() }
+
+func (s *simulation) runPhases() (result Result) {
 	defer func() {
 		if value := recover(); value != nil {
 			s.reportFailure("panic: %v\n%s", value, debug.Stack())

@@ -140,13 +140,33 @@ func checkSeedCount(t *testing.T, first, count uint64) {
 	}
 	if len(results) >= quickSeedCount {
 		requireCoverage(t, first, counts)
+		checkForcedPauses(t, first)
+	}
+}
+
+// checkForcedPauses reruns some seeds from first with forcesPauses, because random faults rarely pause a process that has effects left.
+func checkForcedPauses(t *testing.T, first uint64) {
+	const name, forcedSeedCount = "pause between a flush and its effects", 6
+	pauseCount := 0
+	for seed := first; seed < first+forcedSeedCount; seed++ {
+		s := newSimulation(seed, nil)
+		s.settings.forcesPauses = true
+		result := s.runPhases()
+		if result.Failure != nil {
+			t.Errorf("seed %d failed with forcesPauses: %v", seed, result.Failure)
+		}
+		pauseCount += result.Counts[name]
+	}
+	t.Logf("with forcesPauses: %s:%d", name, pauseCount)
+	if pauseCount == 0 {
+		t.Errorf("no seed from %d reached %q with forcesPauses", first, name)
 	}
 }
 
 // requireCoverage fails if a change has made the simulation miss a fault or a protocol step.
 func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	expected := []string{
-		"lost message", "delayed message", "duplicated message", "old disk", "dead minority", "pause between a flush and its effects",
+		"lost message", "delayed message", "duplicated message", "old disk", "dead minority",
 		"election", "warm failover", "snapshot transfer", "registration", "adoption without a record", "wave", "waiver", "absence",
 		"launch", "answered lookup", "delayed write", "postponed dial", "message dropped by a full link",
 	}
