@@ -265,3 +265,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A unit that was probed through another unit never became ready](gated-41-probe-through-proxy.md)
 - [The import refused an order between units on different machines](connectors-40-order-across-machines.md)
 - [The approval of a small hold reset the removal window](connectors-41-approval-resets-window.md)
+- [A handover killed the daemon of an external instance](agent-37-handover-kills-external-daemon.md)
+- [A stop after a preemption sent no SIGTERM](agent-38-stop-after-preemption.md)

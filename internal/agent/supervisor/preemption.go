@@ -78,7 +78,7 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 		if err := terminate(untilStopOrder); err == nil || ctx.Err() != nil {
 			return err
 		}
-		killAt = clock.Now().Add(a.spec.StopTimeout)
+		killAt, a.record.SignaledAt = clock.Now().Add(a.spec.StopTimeout), 0 // it may have ignored the SIGTERM of the preemption
 	}
 	return terminate(ctx)
 }

@@ -41,3 +41,15 @@ func TestPreemptionSparesAReadyInstance(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	expectExited(t, false, m.openPIDFile("pid"))
 }
+
+func TestStopOrderRepeatsTheSIGTERMOfAPreemption(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(`trap '[ -e signaled ] && exit; echo >signaled' TERM; echo $$ >pid; while :; do sleep 0.05; done`)
+	spec.StartTimeout, spec.StopTimeout = 0, time.Hour
+	m := launchOne(t, spec)
+	m.readFile("pid")
+	m.Preempt(firstGrant)
+	m.readFile("signaled")
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseExited)
+}

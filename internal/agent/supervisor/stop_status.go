@@ -18,10 +18,15 @@ const (
 )
 
 // confirmStopOrder returns false if stop_command must not be repeated. The grant then closes, and the instance is observed.
-// That does not apply to a replacement, which nothing would observe.
+// That does not apply to a replacement, which nothing would observe, or while a process of the grant lives, which its end would kill.
 func (a *attempt) confirmStopOrder(ctx context.Context) bool {
 	getStatus := a.supervisor.config.GetStopStatus
 	if getStatus == nil || a.spec.Type != manifest.TypeExternal || a.grant.Instance.IsReplacement() {
+		return true
+	}
+	if pids, err := a.tree.listMembers(); err != nil {
+		return true
+	} else if members, err := identifyMembers(pids, a.tree.contains); err != nil || len(members) > 0 {
 		return true
 	}
 	status := getStatus(a.grant)

@@ -33,3 +33,17 @@ func TestObsoleteStopCommandIsNotRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestStopCommandIsRepeatedWhileAProcessOfTheGrantLives(t *testing.T) {
+	t.Parallel()
+	spec := newExternalSpec("sleep 600 & exit 1")
+	spec.StopCommand = []string{"sh", "-c", "[ -e runs ]; status=$?; echo run >>runs; exit $status"}
+	m := newTestMachine(t, spec)
+	m.settings.GetStopStatus = func(region.Grant) StopStatus { return StopObsolete }
+	m.reopen()
+	m.Launch(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	if runs := m.readFile("runs"); runs != "run\nrun" {
+		t.Errorf("runs of stop_command = %q, expected two", runs)
+	}
+}
