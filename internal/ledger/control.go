@@ -154,6 +154,7 @@ func (s *State) checkStart(control *Control) error {
 func (s *State) applyBudget(control *Control) {
 	s.budgets[control.Target.ID] = control.Budget
 	s.changes.BudgetChanged = true
+	s.trimStopReserves()
 }
 
 // ListWaivedEdges returns the edges that an ActionWaive names: those of one service, or of all, to its dependency.

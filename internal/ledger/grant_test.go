@@ -153,6 +153,20 @@ func TestStoppingMembersCountTowardNoQuorum(t *testing.T) {
 	l.expectWave("mon/0 mon/1")
 }
 
+// A ready member has not been signalled. That is all that shows it in the plan of an earlier release.
+func TestMembersThatIgnoreAStopCountTowardTheQuorum(t *testing.T) {
+	for fields, phase := range map[string]region.Phase{"type: external": region.PhaseStarting, "type: external, stop_command: [stop]": region.PhaseRunning} {
+		l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: mon, machines: [m1, m2], min_ready: 2, start_together: true, port: 80, probe: {tcp: true}, "+fields+"}]")
+		l.expectWave("mon/0 mon/1")
+		l.reportPhase("mon/1", phase)
+		l.submitControl(ActionStop, "mon")
+		l.submitControl(ActionStart, "mon")
+		l.reportPhase("mon/0", region.PhaseExited)
+		l.raiseGeneration()
+		l.expectWave("mon/0")
+	}
+}
+
 // P4
 func TestWaiverAppliesOnlyToSoftEdgesAndExpires(t *testing.T) {
 	l := newRunningLedger(t, databaseAndApp)

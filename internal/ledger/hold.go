@@ -266,7 +266,9 @@ func (s *State) accountStop(placement plan.Instance, instance Instance, sign int
 		if s.machines[placement.Machine].Status != StatusAbsent && !placement.IsRemoved {
 			s.services[placement.Service].Stopping += sign
 		}
-		if s.machines[placement.Machine].Status.IsConfirmed() && !placement.IsRemoved {
+		// An agent withdraws the readiness of an instance when it begins to stop it.
+		isExiting := !instance.Phase.IsReady() && !s.plan.Services[placement.Service].IgnoresStops()
+		if s.machines[placement.Machine].Status.IsConfirmed() && !placement.IsRemoved && isExiting {
 			s.services[placement.Service].openStopping += sign
 		}
 	} else if instance.IsHeld() && instance.Phase.IsOpen() {

@@ -35,7 +35,7 @@ type ServiceCounts struct {
 	Stopping     int32 // open grants whose stop is ordered, less those of absent machines
 	AwaitingStop int32 // held open grants that wait for their dependents to exit
 
-	openStopping      int32 // the part of Open whose stop is ordered
+	openStopping      int32 // the part of Open that its agents are stopping
 	silentFailing     int32 // the part of Failing on machines that are not confirmed
 	exhaustedCount    int32 // instances on confirmed machines that have used a max_attempts below failureThreshold
 	HeldAfterDowntime int32 // declared instances with HoldDowntime

@@ -6,7 +6,8 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// HadPowerAtStop reports whether the latest grant of a declared instance in this boot was open and within its budgets when it was stopped.
+// HadPowerAtStop reports whether the latest grant of a declared instance in this boot was open and within its budgets when it was stopped,
+// and trimStopReserves has not cleared that since.
 func (s *State) HadPowerAtStop(id region.InstanceID) bool { return s.stopRecords.getHadPower(id) }
 
 func (r *stopRecords) getHadPower(id region.InstanceID) bool {
@@ -28,4 +29,44 @@ func (s *State) recordPowerAtStop(id region.InstanceID) {
 	if s.hasOpenGrant(id) && s.machines[machine].Status.IsConfirmed() && !slices.ContainsFunc(s.plan.GetDomainPath(machine), isAboveBudget) {
 		s.setHadPower(id, true)
 	}
+}
+
+// trimStopReserves clears HadPowerAtStop, lowest priority and dependents first, until the budgets hold those instances beside what runs.
+// A stop then sheds load whether it precedes the lowering of a budget or follows it.
+func (s *State) trimStopReserves() {
+	if !slices.Contains(s.stopRecords.hadPower, true) {
+		return
+	}
+	headrooms, services := s.computeSteadyHeadrooms(), slices.Clone(s.plan.Order)
+	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
+		return s.plan.Services[a].EffectivePriority - s.plan.Services[b].EffectivePriority
+	})
+	for _, serviceID := range slices.Backward(services) {
+		service := &s.plan.Services[serviceID]
+		for _, id := range service.Instances {
+			path := s.plan.GetDomainPath(s.plan.Instances[id].Machine)
+			if s.HadPowerAtStop(id) && slices.ContainsFunc(path, func(domain region.DomainID) bool { return headrooms[domain] < 0 }) {
+				s.setHadPower(id, false)
+				for _, domain := range path {
+					headrooms[domain] += service.GetSteadyWatts()
+				}
+			}
+		}
+	}
+}
+
+// computeSteadyHeadrooms returns what each budget leaves if the starts, and the instances with HadPowerAtStop, have their steady draw.
+func (s *State) computeSteadyHeadrooms() []region.Milliwatts {
+	headrooms := make([]region.Milliwatts, len(s.plan.Domains))
+	for domain := range region.DomainID(len(headrooms)) {
+		headrooms[domain] = s.GetBudget(domain) - s.GetDraw(domain)
+	}
+	for id := range region.InstanceID(len(s.instances)) {
+		if s.plan.IsDeclared(id) && (s.HadPowerAtStop(id) || s.instances[id].Phase == region.PhaseStarting) {
+			for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
+				headrooms[domain] += s.GetInstanceDraw(id) - s.plan.GetService(id).GetSteadyWatts()
+			}
+		}
+	}
+	return headrooms
 }

@@ -43,7 +43,7 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 		if service.Type != manifest.TypeGated { // a caller may have its own address
 			p.Services[id].ProbePort = service.Launch.Probe.Port
 		}
-		p.Services[id].MayIgnorePreemption = service.Type == manifest.TypeGated && len(service.Launch.StopCommand) == 0
+		p.Services[id].MayIgnorePreemption = service.Type.HasOtherSupervisor() && len(service.Launch.StopCommand) == 0
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}

@@ -46,3 +46,8 @@ func (p *Plan) ComputeDemands() []region.Milliwatts {
 	}
 	return demands
 }
+
+// IgnoresStops reports whether no stop order can end a grant of the service. An agent may be able to signal a gated instance.
+func (s *Service) IgnoresStops() bool {
+	return s.Type == manifest.TypeExternal && s.MayIgnorePreemption
+}

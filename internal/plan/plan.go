@@ -106,7 +106,7 @@ type Service struct {
 	LaunchChangeCount uint32              // of plan changes that altered its manifest.Launch
 	HasExecProbe      bool                // or a probe with its own port: it needs no declared port or process of Lumen's; false in format version 1
 	ProbePort         uint16              // that its probe declares at the machine's address; 0 in a plan of an earlier release
-	// MayIgnorePreemption is set for a gated service without a stop_command. It is false in the plans of earlier releases.
+	// MayIgnorePreemption is set for a gated or external service without a stop_command. It can be false in the plans of earlier releases.
 	MayIgnorePreemption bool
 }
 

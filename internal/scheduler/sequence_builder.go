@@ -318,7 +318,7 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	}
 	for _, domain := range path {
 		tight, count := b.domains[domain], increment(b.counts[domain])
-		if tight != nil && !isRunning && count.getAddedCount()*service.GetSteadyWatts()+b.computeNeededRoom(domain, service, count) > tight.spare {
+		if tight != nil && !isRunning && count.getAddedCount()*service.GetSteadyWatts()+b.computeNeededRoom(domain, id, count) > tight.spare {
 			b.isShort, tight.guard.refusedPriority = b.isShort || !withGroup, min(tight.guard.refusedPriority, service.EffectivePriority)
 			return false
 		}
@@ -333,13 +333,14 @@ func (b *sequenceBuilder) trySelect(id region.InstanceID, withGroup bool) bool {
 	return true
 }
 
-// computeNeededRoom returns what a tight domain must have left after the steady draw of a selection.
-func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, service *plan.Service, count selectionCount) region.Milliwatts {
+// computeNeededRoom returns what a tight domain must have left after the steady draw of a selection that ends with instance id.
+func (b *sequenceBuilder) computeNeededRoom(domain region.DomainID, id region.InstanceID, count selectionCount) region.Milliwatts {
+	service := b.plan.GetService(id)
 	surge, late := count.concurrent*getSurgeWatts(service), &b.domains[domain].late
 	if b.borrowable != nil { // a borrower starts ahead of the earlier steps, so it leaves room for their surges
 		surge = min(surge, max(surge-b.borrowable[domain], b.pendingSurges[domain]))
 	}
-	return max(surge, late.steady+max(late.getSurge(service.EffectivePriority), b.computeStopReserve(domain, service, count)))
+	return max(surge, late.steady+max(late.getSurge(service.EffectivePriority), b.computeStopReserve(domain, id, count)))
 }
 
 func (b *sequenceBuilder) appendSelection(next step) {

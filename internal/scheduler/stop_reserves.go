@@ -33,8 +33,33 @@ func (b *sequenceBuilder) addStopReserves() {
 	}
 }
 
-// computeStopReserve omits the instances of a selection of service, which count as its steady draw.
-func (b *sequenceBuilder) computeStopReserve(domain region.DomainID, service *plan.Service, count selectionCount) region.Milliwatts {
+func (o *outlook) addReserveNeeds(compiled *plan.Plan, instances ...region.InstanceID) {
+	for _, id := range instances {
+		machine := compiled.Instances[id].Machine
+		for _, edgeID := range compiled.GetService(id).Dependencies {
+			edge := compiled.Edges[edgeID]
+			key := needKey{edge.To, getScope(edge, machine)}
+			if edge.Soft || o.reserveNeeds[key] {
+				continue
+			}
+			o.reserveNeeds[key] = true
+			if edge.MachineScope {
+				o.addReserveNeeds(compiled, compiled.ListLocalInstances(machine, edge.To)...)
+			} else {
+				o.addReserveNeeds(compiled, compiled.Services[edge.To].Instances...)
+			}
+		}
+	}
+}
+
+// computeStopReserve omits the instances of the selection, which count as its steady draw. No reserve holds against an instance
+// without which a stopped one cannot start.
+func (b *sequenceBuilder) computeStopReserve(domain region.DomainID, id region.InstanceID, count selectionCount) region.Milliwatts {
+	placement, service := b.plan.Instances[id], b.plan.GetService(id)
+	if b.outlook == nil || b.outlook.reserveNeeds[needKey{placement.Service, needScope(placement.Machine)}] ||
+		b.outlook.reserveNeeds[needKey{placement.Service, minReadyScope}] && b.countServing(placement.Service)+len(b.selected) < b.state.GetMinReady(placement.Service) {
+		return 0
+	}
 	remaining, selectedWatts := b.domains[domain].stopped, count.stopped*service.GetSteadyWatts()
 	remaining[service.EffectivePriority] -= selectedWatts
 	return remaining.sumProtected(service.EffectivePriority, b.domains[domain].spare-selectedWatts)

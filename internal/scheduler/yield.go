@@ -111,10 +111,11 @@ func (s *reservationState) hasUndecidedMachine() bool {
 // outlook is what a sequence rests on if it cannot assume that nothing runs and that every instance will start. It is immutable.
 type outlook struct {
 	isLost    *bitset.BitSet // by machine
-	isRunning *bitset.BitSet // by instance: it has its power on a confirmed machine
+	isRunning *bitset.BitSet // by instance: it has its power on a confirmed machine, and no preemption can take that
 	prospects []prospect     // by instance
 	// keepsRunWatts has the idle instances that had their power when they were stopped, until their next grant (CT4).
 	keepsRunWatts bitset.BitSet
+	reserveNeeds  map[needKey]bool // the direct and indirect hard dependencies of those
 	// hasUnexpected says that some element of prospects is not startExpected, or that keepsRunWatts is not empty.
 	hasUnexpected bool
 	// isLate has, by service, whether it or a hard dependency cannot reach min_ready without a lost machine.
@@ -129,11 +130,11 @@ type outlook struct {
 
 // newOutlook visits every instance.
 func newOutlook(state *ledger.State, yielded yield, tightCapacities map[region.DomainID]region.Milliwatts) *outlook {
-	compiled, judge, isLost := state.Plan(), newProspects(state), yielded.machines
+	compiled, judge, isLost, blockages := state.Plan(), newProspects(state), yielded.machines, state.NewBlockageCache()
 	judge.isContended, judge.resettableExits = buildContentionFilter(state, tightCapacities), yielded.resettableExits
 	o := &outlook{
-		prospects: make([]prospect, len(compiled.Instances)),
-		isLost:    isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
+		prospects: make([]prospect, len(compiled.Instances)), reserveNeeds: map[needKey]bool{},
+		isLost: isLost.Clone(), isRunning: bitset.New(uint(len(compiled.Instances))), isExcused: bitset.New(uint(len(compiled.Instances))),
 		isLate: make([]bool, len(compiled.Services)), excusedCounts: make([]int, len(compiled.Services)),
 		held: make([]region.Milliwatts, len(compiled.Domains)), strandedSurge: sumStrandedSurges(state, isLost),
 	}
@@ -152,11 +153,13 @@ func newOutlook(state *ledger.State, yielded yield, tightCapacities map[region.D
 			if record := state.GetInstance(instance); state.HadPowerAtStop(instance) && record.Phase == region.PhaseIdle &&
 				state.ReadySet().IsConfirmed(machine) && (record.IsHeld() || judged < startUnlikely) {
 				o.keepsRunWatts.Set(uint(instance))
+				o.addReserveNeeds(compiled, instance)
 				o.hasUnexpected = true
 			}
 			o.prospects[instance], o.hasUnexpected = judged, o.hasUnexpected || judged != startExpected
+			isPreemptible := blockages.IsBlocked(instance) && !service.MayIgnorePreemption
 			switch {
-			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine):
+			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine) && !isPreemptible:
 				o.isRunning.Set(uint(instance))
 				watts = service.GetSteadyWatts()
 			case isLost.Test(uint(machine)) || isBlocked:

@@ -267,3 +267,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The approval of a small hold reset the removal window](connectors-41-approval-resets-window.md)
 - [A handover killed the daemon of an external instance](agent-37-handover-kills-external-daemon.md)
 - [A stop after a preemption sent no SIGTERM](agent-38-stop-after-preemption.md)
+- [A dependency was left out for the power of its blocked dependent](scheduler-47-no-preemption-in-a-shortage.md)
+- [The reserve of a stopped service kept its dependency down](scheduler-50-stop-reserve-keeps-dependency-down.md)
+- [Members that ignored a stop no longer counted toward their quorum](scheduler-51-unstoppable-members-block-quorum.md)

@@ -52,7 +52,12 @@ type livenessRun struct {
 
 // runUntilReady runs until the faults have ended and every expected instance is ready, and returns those that are not.
 func runUntilReady(config Config, expected []region.InstanceID, neededMembers ...region.InstanceID) (run *livenessRun, missing []region.InstanceID) {
-	run = &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
+	run = newLivenessRun(config)
+	return run, run.waitUntilReady(expected, neededMembers...)
+}
+
+func newLivenessRun(config Config) *livenessRun {
+	run := &livenessRun{launchTimes: map[region.InstanceID]clock.Instant{}}
 	config.Recorder = func(event history.Event) {
 		run.lastEventTime = event.Time
 		if event.Kind == history.ProcessStart {
@@ -84,19 +89,23 @@ func runUntilReady(config Config, expected []region.InstanceID, neededMembers ..
 		wasReady = ready
 	}
 	run.simulator = newSimulator(config)
+	return run
+}
+
+func (r *livenessRun) waitUntilReady(expected []region.InstanceID, neededMembers ...region.InstanceID) []region.InstanceID {
 	timeLimit := maxRecoveryTime * time.Duration((len(expected)+29)/30)
-	if faults := config.Scenario.Faults; len(faults) > 0 && faults[len(faults)-1].Action == scenario.SetBudget {
+	if faults := r.config.Scenario.Faults; len(faults) > 0 && faults[len(faults)-1].Action == scenario.SetBudget {
 		timeLimit += faults[len(faults)-1].At
 	}
 	for {
-		run.advanceClock(run.now.Add(time.Second))
+		r.advanceClock(r.now.Add(time.Second))
 		for _, needed := range neededMembers {
-			run.finishMembers(needed)
+			r.finishMembers(needed)
 		}
-		missing = slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return run.emulator.GetState(id).Phase.IsReady() })
-		if run.faults.scheduledCount+len(run.faults.waiting) == 0 &&
-			(len(missing) == 0 || run.now.Sub(run.lastEventTime) > quietTimeout || run.now.Sub(0) > timeLimit) {
-			return run, missing
+		missing := slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return r.emulator.GetState(id).Phase.IsReady() })
+		if r.faults.scheduledCount+len(r.faults.waiting) == 0 &&
+			(len(missing) == 0 || r.now.Sub(r.lastEventTime) > quietTimeout || r.now.Sub(0) > timeLimit) {
+			return missing
 		}
 	}
 }
