@@ -95,6 +95,7 @@ type Core struct {
 	acknowledged  region.Sequence
 	unreported    []region.InstanceID // changed after the acknowledged sequence number
 	observed      []region.InstanceID // probed without a grant
+	previousStops []region.Grant      // the orders that takeStops saw last
 	unreadyTimers []unreadyTimer
 	isAtGate      bool
 	isUnchecked   bool

@@ -15,8 +15,10 @@ func (c *Core) takeStops(now clock.Instant) (stops []region.Grant) {
 	if c.registration == 0 {
 		return c.takeReclaimedGrants()
 	}
+	hasChanged := !slices.Equal(c.assignment.Stops, c.previousStops)
 	for _, grant := range c.assignment.Stops {
-		if local := c.grants[grant.Instance]; local.Grant == grant && local.Phase.IsOpen() && local.stoppedGeneration != grant.Generation {
+		local := c.grants[grant.Instance]
+		if isNew := local.stoppedGeneration != grant.Generation || hasChanged && !slices.Contains(c.previousStops, grant); local.Grant == grant && local.Phase.IsOpen() && isNew {
 			local.stoppedGeneration = grant.Generation
 			c.grants[grant.Instance] = local
 			c.recordGrantEvent(now, grant, history.Event{Kind: history.StopReceived})
@@ -25,6 +27,7 @@ func (c *Core) takeStops(now clock.Instant) (stops []region.Grant) {
 			c.returnUnlaunched(now, grant)
 		}
 	}
+	c.previousStops = append(c.previousStops[:0], c.assignment.Stops...)
 	return stops
 }
 

@@ -270,3 +270,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A dependency was left out for the power of its blocked dependent](scheduler-47-no-preemption-in-a-shortage.md)
 - [The reserve of a stopped service kept its dependency down](scheduler-50-stop-reserve-keeps-dependency-down.md)
 - [Members that ignored a stop no longer counted toward their quorum](scheduler-51-unstoppable-members-block-quorum.md)
+- [The child of a hidden daemon got only SIGKILL](agent-81-child-of-hidden-daemon.md)

@@ -5,4 +5,4 @@
 - **Cause:** The agent read the timeout from the active plan.
 - **Fix:** The agent retains the timeout of each open grant at a plan change. After its restart it reads the grant's saved settings.
 - **Cost:** A longer or removed timeout also applies only from the next start.
-- **Test:** `TestNewUnreadyTimeoutAppliesFromTheNextStart`; script plans/38.
+- **Test:** `TestNewUnreadyTimeoutAppliesFromTheNextStart`, `TestAdoptedGrantKeepsItsUnreadyTimeout`; script plans/38.

@@ -27,7 +27,10 @@ def check_successor(is_gate_open, hands_over, cluster):
     is_stopped = bool(poll_until(lambda: not up_path.exists(), 15))
     require(is_stopped != hands_over, f"stop_command has stopped db: {is_stopped}")
     require(is_stopped or cluster.look_up("db"), "db runs, and is not listed")
-    return "db is stopped" if is_stopped else "db runs and is listed"
+    if hands_over:
+        cluster.run_control("stop", "region")
+        require(poll_until(lambda: not up_path.exists(), 15), "a stop after the handover did not run stop_command")
+    return "db is stopped" if is_stopped else "db was listed until the next stop"
 
 
 run_cases({"first": partial(check_successor, False, True), "second": partial(check_successor, True, True), "control": partial(check_successor, True, False)})

@@ -155,6 +155,7 @@ func (a *attempt) supervise(ctx context.Context) {
 func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	var exited <-chan struct{}
 	switch {
+	case a.record.IsStopWithdrawn: // its command has ended
 	case a.wasLaunchAbandoned():
 		return false
 	case a.tree.main != nil:
@@ -215,7 +216,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			probes.stop()
 			probes, stopAnnounced = probing{stop: func() {}}, nil
 			a.withdrawReadiness()
-			if a.canStop() {
+			if a.canStop() && !a.record.IsStopWithdrawn {
 				announcedStopEnded = startTimer(a.getNotification().StoppingAt.Add(a.spec.StopTimeout))
 			}
 		case <-announcedStopEnded:
@@ -321,9 +322,17 @@ func (a *attempt) stop(ctx context.Context) error {
 	return terminate()
 }
 
-// runStopCommand repeats stop_command until it succeeds, the caller or the order has ended, or ctx ends. A shutdown, which must end, runs it once.
+// runStopCommand repeats stop_command until it succeeds or the caller has ended. It fails if the stop is withdrawn
+// or ctx ends. A shutdown, which must end, runs it once.
 func (a *attempt) runStopCommand(ctx context.Context) error {
-	for delay := time.Duration(0); a.awaitStopTurn(ctx, delay) && (delay == 0 && !a.isStopAdopted || a.confirmStopOrder(ctx)); {
+	for delay := time.Duration(0); ; {
+		if a.canWithdrawStop() && (delay > 0 || a.isStopAdopted) {
+			if err := a.awaitValidStop(ctx, delay); err != nil {
+				return err
+			}
+		} else if !a.awaitStopTurn(ctx, delay) {
+			break
+		}
 		delay = min(max(2*delay, minStopRetryDelay), maxStopRetryDelay)
 		commandContext, cancel := a.cancelAtRestart(ctx, max(a.spec.StopTimeout, delay))
 		err := a.runLoggedCommand(commandContext, a.getStopCommand())

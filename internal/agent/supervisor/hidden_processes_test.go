@@ -11,13 +11,18 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// hideProcesses empties their directories in /proc for the calling goroutine, whose thread ends with it.
-func hideProcesses(t *testing.T, pids ...int) {
+// unshareMounts gives the calling goroutine, whose thread ends with it, its own mount namespace.
+func unshareMounts(t *testing.T) {
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		t.Skipf("cannot create a mount namespace: %v", err)
 	}
 	requireSuccess(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+}
+
+// hideProcesses empties their directories in /proc for the calling goroutine.
+func hideProcesses(t *testing.T, pids ...int) {
+	unshareMounts(t)
 	for _, pid := range pids {
 		requireSuccess(t, unix.Mount("tmpfs", fmt.Sprint("/proc/", pid), "tmpfs", 0, ""))
 	}
@@ -44,4 +49,17 @@ func TestHiddenDaemonIsAdoptedAndStopped(t *testing.T) {
 	requireSuccess(t, err)
 	a.tree.stopMembers(t.Context(), members, killAtOnce)
 	expectExited(t, true, main)
+}
+
+// IN7
+func TestChildOfAHiddenDaemonIsListed(t *testing.T) {
+	t.Parallel()
+	m := launchOne(t, newShellSpec("sleep 600 & echo $! >child; echo $$ >pid; wait"))
+	main, child := m.openPIDFile("pid"), m.openPIDFile("child")
+	m.closeSupervisor()
+	hideProcesses(t, main.pid)
+	tree := processTree{marker: m.buildMarker(firstGrant), main: main, isChild: true}
+	if pids, err := tree.listMembers(); !slices.Contains(pids, child.pid) {
+		t.Errorf("listMembers() = %v, %v; expected it to include PID %d", pids, err, child.pid)
+	}
 }

@@ -17,9 +17,9 @@ func (s *Supervisor) Preempt(grant region.Grant) {
 	}
 }
 
-// getPreemptionRequest returns nil, which never receives, for an attempt that has been ready.
+// getPreemptionRequest returns nil, which never receives, for an attempt that has been ready or has been handed over.
 func (a *attempt) getPreemptionRequest() <-chan struct{} {
-	if a.record.WasReady {
+	if a.record.WasReady || a.record.IsStopWithdrawn {
 		return nil
 	}
 	return a.preemptionRequested.done

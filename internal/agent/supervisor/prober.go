@@ -89,7 +89,7 @@ func (a *attempt) runProbes(ctx context.Context, initial record, deliver func(ve
 
 // canProbe reports whether checkReadiness decides alone. After a notify or running probe has succeeded, only its guards remain.
 func (a *attempt) canProbe(r record) bool {
-	return a.hasRepeatedProbe() || a.hasSpec && r.WasReady
+	return a.hasRepeatedProbe() || a.hasSpec && (r.WasReady || r.IsStopWithdrawn)
 }
 
 // checkReadiness is the only source of a successful verdict, so that each passes the same guards. mainPID may be 0.
@@ -185,7 +185,12 @@ func (a *attempt) runDeclaredProbe(ctx context.Context) error {
 	case manifest.ProbeGRPC:
 		return probe.CheckGRPC(ctx, address, settings.Target)
 	case manifest.ProbeNotify, manifest.ProbeRunning:
-		return nil
+		if !a.record.IsStopWithdrawn {
+			return nil
+		} else if address.Port() == 0 {
+			return errStateUnknown
+		}
+		return probe.CheckTCP(ctx, address) // a failed stop_command may still have stopped it
 	default:
 		return fmt.Errorf("unknown probe kind %q", settings.Kind)
 	}

@@ -66,6 +66,8 @@ type record struct {
 	IsKillPostponed bool `json:"is_kill_postponed,omitempty"`
 	// IsStopTemporary means that no stop order has set KillAt, so the instance is to start again.
 	IsStopTemporary bool `json:"is_stop_temporary,omitempty"`
+	// IsStopWithdrawn means that a handover has ended the retries of stop_command. Only a stop order begins them again.
+	IsStopWithdrawn bool `json:"is_stop_withdrawn,omitempty"`
 
 	Senders          senderRule       `json:"senders,omitzero"`
 	ForeignListeners foreignListeners `json:"foreign_listeners,omitzero"`

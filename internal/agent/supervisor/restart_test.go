@@ -98,3 +98,20 @@ func TestTreeWithMoreProcessesThanDescriptorsIsTerminated(t *testing.T) {
 	defer cancel()
 	requireSuccess(t, tree.terminate(ctx, killAtOnce, slog.New(slog.DiscardHandler), func() {}))
 }
+
+// AP1, IN19
+func TestAdoptedGrantKeepsItsUnreadyTimeout(t *testing.T) {
+	t.Parallel()
+	for _, expected := range []time.Duration{0, time.Hour} {
+		spec := newShellSpec(readyScript)
+		spec.UnreadyTimeout = expected
+		m := launchOne(t, spec)
+		m.expectPhases(region.PhaseRunning)
+		spec.UnreadyTimeout = time.Second
+		m.settings.Specs = map[region.InstanceID]Spec{0: spec}
+		m.reopenExpecting(region.PhaseRunning)
+		if actual, isKnown := m.GetUnreadyTimeouts()[firstGrant]; !isKnown || actual != expected {
+			t.Errorf("unready_timeout of the adopted grant = %v (known: %t), expected %v", actual, isKnown, expected)
+		}
+	}
+}

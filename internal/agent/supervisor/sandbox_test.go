@@ -140,3 +140,21 @@ func TestKnownHungCallerWithoutSandboxLosesItsGrant(t *testing.T) {
 	m.CloseDepartedGrant(firstGrant)
 	testsupport.ExpectKnownIssue(t, hasFired(a.gated.exited), "a failing pod in the host's network is taken for a deleted one")
 }
+
+// P2. The ledger releases the watts of a grant when it closes.
+func TestHungUnitKeepsItsGrantUntilItsExit(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	m.grantCaller(t, CallerRecord{Service: "db", ID: "db.service"})
+	m.mutex.Lock()
+	a := m.attempts[0]
+	m.mutex.Unlock()
+	unshareMounts(t)
+	requireSuccess(t, unix.Mount("tmpfs", "/run", "tmpfs", 0, ""))
+	requireSuccess(t, os.MkdirAll("/run/systemd/system", directoryMode))
+	if m.CloseDepartedGrant(firstGrant); hasFired(a.gated.exited) {
+		t.Fatal("the grant of a unit that the plan lacks closed before its exit")
+	}
+	m.NoteCallerExit(firstGrant)
+	m.waitForLastPhase(firstGrant, region.PhaseExited)
+}

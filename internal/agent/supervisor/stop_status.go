@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/manifest"
@@ -17,24 +19,51 @@ const (
 	StopObsolete
 )
 
-// confirmStopOrder returns false if stop_command must not be repeated. The grant then closes, and the instance is observed.
-// That does not apply to a replacement, which nothing would observe, or while a process of the grant lives, which its end would kill.
-func (a *attempt) confirmStopOrder(ctx context.Context) bool {
-	getStatus := a.supervisor.config.GetStopStatus
-	if getStatus == nil || a.spec.Type != manifest.TypeExternal || a.grant.Instance.IsReplacement() {
-		return true
+var (
+	errStopWithdrawn = errors.New("a handover has withdrawn the stop")
+	errStateUnknown  = errors.New("its stop_command has run, and it has no port or repeated probe that could show that it still runs")
+)
+
+// canWithdrawStop is false for a replacement, which the normal scheduler does not know.
+func (a *attempt) canWithdrawStop() bool {
+	return a.supervisor.config.GetStopStatus != nil && a.spec.Type == manifest.TypeExternal && !a.grant.Instance.IsReplacement()
+}
+
+// awaitValidStop returns nil once delay has passed and stop_command may be repeated. If the stop becomes
+// obsolete instead, it returns errStopWithdrawn when the attempt that continues the grant has finished.
+func (a *attempt) awaitValidStop(ctx context.Context, delay time.Duration) error {
+	const pollInterval = 250 * time.Millisecond
+	for retryTime := clock.Now().Add(delay); ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+		if status, successor := a.withdrawObsoleteStop(); successor != nil {
+			<-successor.finished.done
+			return errStopWithdrawn
+		} else if status == StopValid && clock.Now() >= retryTime {
+			return nil
+		}
 	}
-	if pids, err := a.tree.listMembers(); err != nil {
-		return true
-	} else if members, err := identifyMembers(pids, a.tree.contains); err != nil || len(members) > 0 {
-		return true
+	return ctx.Err()
+}
+
+// withdrawObsoleteStop continues the open grant in a new attempt, because the latches of a have fired.
+// It reads the status under the mutex, so that a later order reaches the successor.
+func (a *attempt) withdrawObsoleteStop() (status StopStatus, successor *attempt) {
+	s := a.supervisor
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.attempts[a.grant.Instance] != a { // a newer grant waits for this one
+		return StopValid, nil
 	}
-	status := getStatus(a.grant)
-	for status == StopUnconfirmed && clock.Sleep(ctx, minStopRetryDelay) {
-		status = getStatus(a.grant)
+	if status = s.config.GetStopStatus(a.grant); status != StopObsolete {
+		return status, nil
 	}
-	if status == StopObsolete {
-		a.logger.Warn("stop_command is not repeated after a handover; the instance is left to the normal scheduler")
-	}
-	return status == StopValid
+	a.logger.Warn("stop_command is not repeated after a handover; the grant stays open, and probes resume")
+	a.tree.release()
+	r := a.record
+	r.IsStopWithdrawn, r.KillAt, r.TimeoutAt, r.SignaledAt, r.CleanupKillAt, r.IsKillPostponed = true, 0, 0, 0, 0, false
+	successor = s.restoreAttempt(savedState{record: r, spec: &a.spec, isHeld: a.isHeld})
+	successor.hasSpec, successor.probeSource, successor.auxiliary, successor.tree.isChild = a.hasSpec, a.probeSource, a.auxiliary, a.tree.isChild
+	successor.applyNotification(a.getNotification())
+	successor.queueRecord()
+	s.runAttempt(successor, func() bool { return true })
+	return status, successor
 }

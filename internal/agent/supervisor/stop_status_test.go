@@ -1,32 +1,49 @@
 package supervisor
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
+// launchWithFailingStop gives spec a stop_command that fails once. Its retry is unconfirmed until withdrawStop, which waits for the withdrawal.
+func launchWithFailingStop(t *testing.T, spec Spec) (m *testMachine, withdrawStop func()) {
+	spec.StopCommand = []string{"sh", "-c", "[ -e runs ]; status=$?; echo run >>runs; exit $status"}
+	m = newTestMachine(t, spec)
+	var isObsolete atomic.Bool
+	m.settings.GetStopStatus = func(region.Grant) StopStatus {
+		if isObsolete.Swap(false) {
+			return StopObsolete
+		}
+		return StopUnconfirmed
+	}
+	m.reopen()
+	m.Launch(firstGrant)
+	return m, func() {
+		isObsolete.Store(true)
+		waitUntil(t, "the withdrawal or the end of the stop", func() bool { return !isObsolete.Load() || !m.isRunning(0) })
+	}
+}
+
+// IN9, HA2
 func TestObsoleteStopCommandIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	for name, restartsAgent := range map[string]bool{"one agent": false, "agent restart": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			spec := newExternalSpec("exit 1")
-			spec.StopCommand = []string{"sh", "-c", "[ -e runs ]; status=$?; echo run >>runs; exit $status"}
-			m, handedOver := newTestMachine(t, spec), newLatch()
-			m.settings.GetStopStatus = func(region.Grant) StopStatus {
-				if hasFired(handedOver) {
-					return StopObsolete
-				}
-				return StopUnconfirmed
-			}
-			m.reopen()
-			m.Launch(firstGrant)
+			m, withdrawStop := launchWithFailingStop(t, newExternalSpec("exit 1"))
 			if m.readFile("runs"); restartsAgent {
 				m.reopenExpecting(region.PhaseStarting)
 			}
-			handedOver.set()
-			m.expectPhases(region.PhaseExited)
+			if withdrawStop(); restartsAgent {
+				m.reopenExpecting(region.PhaseStarting)
+			}
+			m.Preempt(firstGrant)
+			m.createFile("ready")
+			m.expectPhases(region.PhaseRunning)
 			if runs := m.readFile("runs"); runs != "run" {
 				t.Errorf("runs of stop_command = %q, expected one", runs)
 			}
@@ -34,16 +51,36 @@ func TestObsoleteStopCommandIsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestStopCommandIsRepeatedWhileAProcessOfTheGrantLives(t *testing.T) {
+// IN9, HA2
+func TestForkedDaemonIsListedAfterAWithdrawnStopUntilTheNextOrder(t *testing.T) {
 	t.Parallel()
-	spec := newExternalSpec("sleep 600 & exit 1")
-	spec.StopCommand = []string{"sh", "-c", "[ -e runs ]; status=$?; echo run >>runs; exit $status"}
-	m := newTestMachine(t, spec)
-	m.settings.GetStopStatus = func(region.Grant) StopStatus { return StopObsolete }
-	m.reopen()
-	m.Launch(firstGrant)
-	m.expectPhases(region.PhaseExited)
+	m, withdrawStop := launchWithFailingStop(t, newExternalSpec("sleep 600 & echo $! >daemon"))
+	daemon, wrapperPID := m.openPIDFile("daemon"), parseNumbers([]string{m.readFile("wrapper")})[0]
+	waitUntil(t, "the exit of the wrapper", func() bool { return readSessionID(wrapperPID) < 0 })
+	m.createFile("ready")
+	m.expectPhases(region.PhaseRunning)
+	m.Stop(firstGrant)
+	withdrawStop()
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseRunning)
+	expectExited(t, false, daemon)
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
 	if runs := m.readFile("runs"); runs != "run\nrun" {
 		t.Errorf("runs of stop_command = %q, expected two", runs)
 	}
+}
+
+// P5
+func TestRunningProbeProvesNothingAfterAWithdrawnStop(t *testing.T) {
+	t.Parallel()
+	spec := newExternalSpec("exit 0")
+	spec.Probe = manifest.NewProbe(manifest.ProbeRunning)
+	m, withdrawStop := launchWithFailingStop(t, spec)
+	m.expectPhases(region.PhaseRunning)
+	m.Stop(firstGrant)
+	withdrawStop()
+	waitUntil(t, "a probe", func() bool {
+		return errors.Is(m.GetDiagnosis(0).ProbeFailure, errStateUnknown) || len(m.getPhases(firstGrant)) > 2
+	})
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestForkedChildHasTheWholeStopTimeout(t *testing.T) {
@@ -46,4 +47,18 @@ trap save TERM; sleep 0.05; echo >started; while :; do sleep 0.05; done`))
 	if result := m.readFile("result"); result != "0" {
 		t.Errorf("result of the save = %q, expected exit status 0 and no second signal", result)
 	}
+}
+
+// CT5, IN7. Until stop_timeout, this child behaves as that of TestForkedChildHasTheWholeStopTimeout.
+func TestKnownLateWorkerPostponesSIGKILL(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec(`work() { trap : TERM; while :; do sleep 0.05; done; }
+trap 'work & wait' TERM; echo >started; while :; do sleep 0.05; done`)
+	spec.StopTimeout = 3 * time.Second
+	m := launchOne(t, spec)
+	m.readFile("started")
+	stopTime := time.Now()
+	m.Stop(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	testsupport.ExpectKnownIssue(t, time.Since(stopTime) >= spec.StopTimeout*3/2, "SIGKILL comes after 1.5 times stop_timeout")
 }

@@ -47,15 +47,15 @@ func (t *processTree) listMembers() ([]int, error) {
 		if err != nil {
 			return nil, err
 		}
-		pids = append(pids, orphans...)
-	} else {
-		marked, err := scanMarkers()
-		if err != nil {
-			return nil, err
+		if pids = appendDescendants(append(pids, orphans...)); !slices.ContainsFunc(pids, isHidden) { // /proc lists no child of a hidden process
+			return pids, nil
 		}
-		pids = append(pids, marked[t.marker]...)
 	}
-	return appendDescendants(pids), nil
+	marked, err := scanMarkers()
+	if err != nil {
+		return nil, err
+	}
+	return appendDescendants(append(pids, marked[t.marker]...)), nil
 }
 
 // appendDescendants returns the sorted PIDs of the processes and their descendants.
