@@ -271,3 +271,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The reserve of a stopped service kept its dependency down](scheduler-50-stop-reserve-keeps-dependency-down.md)
 - [Members that ignored a stop no longer counted toward their quorum](scheduler-51-unstoppable-members-block-quorum.md)
 - [The child of a hidden daemon got only SIGKILL](agent-81-child-of-hidden-daemon.md)
+- [A daemon without a marker or a record ran twice](earlier-1.8-erased-marker.md)
+- [An external unit that no command named stopped before its dependents](reading-unnamed-external-unit.md)
+- [A slow execve completed while the agent was paused and its state holder was dead](reading-execve-outlasts-pause-without-holder.md)

@@ -2,6 +2,7 @@
 """OP3: at a host's shutdown, db gets SIGTERM only after its local hard dependent api has exited, which takes 8 s.
 
 external-*: that service is a unit from `lumen import systemd --external`. slow-*: the unit api has a stop_timeout of 2 s.
+script: db is an external unit with a port, and its commands are scripts.
 container: db is a stand-in for a container, which ends with docker.service.
 contradiction: the gated unit api is ordered to stop after lumen-shutdown.service, which must then not wait for it forever.
 """
@@ -24,6 +25,7 @@ def build_service(name, kind):
         "daemon": {"command": ["sh", f"/root/{name}.sh"]},
         "external": {"stop_timeout": "2s"},
         "gated": {"type": "gated", "probe": {"exec": ["systemctl", "is-active", name]}, "stop_timeout": "2s"},
+        "script": {"type": "external", "port": 5000, "command": ["sh", "/root/control.sh", "start"], "stop_command": ["sh", "/root/control.sh", "stop"]},
         "container": {"type": "external", "probe": {"running": "1s"}, "stop_command": ["docker", "stop", name]},
     }[kind]
 
@@ -43,6 +45,10 @@ def check_order(db_kind, api_kind, cluster, api_settings="", expected_order=("ap
             host.write_file(f"/etc/systemd/system/{name}.service", format_unit(name))
         elif kind == "gated":
             host.add_unit(f"{name}.service", format_unit(name) + api_settings, "lumen-wait.conf")
+        elif kind == "script":
+            host.write_file(f"/root/{name}.sh", f"perl -MIO::Socket -e '$l = IO::Socket::INET->new(LocalPort => 5000, Listen => 9); 1 while $l->accept' & {SCRIPTS[name]}")
+            host.write_file(f"/etc/systemd/system/{name}.service", format_unit(name))
+            host.write_file("/root/control.sh", f"exec systemctl $1 {name}")
         elif kind == "container":
             host.add_unit("docker.service", format_unit(name))
     cluster.restore_power()
@@ -55,6 +61,7 @@ def check_order(db_kind, api_kind, cluster, api_settings="", expected_order=("ap
 
 run_cases({
     "external-dependency": partial(check_order, "external", "daemon"),
+    "script": partial(check_order, "script", "daemon"),
     "container": partial(check_order, "container", "daemon"),
     "slow-external": partial(check_order, "external", "external"),
     "slow-gated": partial(check_order, "daemon", "gated"),

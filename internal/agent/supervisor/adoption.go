@@ -59,6 +59,9 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 	s.hasCompleteRecords = states[completenessID].isHeld
 	delete(states, completenessID)
 	s.addMarkedGrants(states, marked)
+	if err := s.addUnmarkedGrants(states, marked); err != nil {
+		return nil, err
+	}
 	for m, pids := range marked {
 		r := states[m.grant.Instance].record
 		isCurrent := !m.isAuxiliary && r.getGrant() == m.grant && r.Phase.IsOpen()

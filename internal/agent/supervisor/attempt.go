@@ -61,6 +61,9 @@ type attempt struct {
 
 	gated gatedState
 
+	barrierOnce   sync.Once // see holdListenerUnits
+	listenerUnits []string  // only a shutdown sets and reads them
+
 	// Only the attempt's goroutine uses these.
 	record              record
 	tree                processTree

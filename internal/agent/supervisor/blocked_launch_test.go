@@ -187,26 +187,20 @@ func TestSlowExecEndsWithoutAgentAndHolder(t *testing.T) {
 	})
 }
 
-// This is an expected failure: without a state holder, nothing ends an execve while its agent is alive and paused.
-func TestKnownSlowExecOutlastsAPauseWithoutHolder(t *testing.T) {
-	t.Parallel()
-	m := newTestMachine(t)
-	m.reopen()
-	program, lease := createLeasedProgram(t, "echo >ready")
-	c := command{path: program, arguments: []string{program}, directory: filepath.Dir(program)}
-	c.checkPreconditions = func() error {
-		if !isExecWaiting(lease) {
-			return nil
+// P1
+func TestSlowExecEndsDuringAPauseWithoutHolder(t *testing.T) {
+	runSlowExecTest(t, func(t *testing.T, m *testMachine, lease *os.File) {
+		agent := startBlockedAgent(t, m, lease)
+		pauseWithoutHolder(t, m, agent)
+		for start := time.Now(); slices.ContainsFunc(appendDescendants([]int{agent.Process.Pid}), mayBeInExec); time.Sleep(10 * time.Millisecond) {
+			if time.Since(start) > 10*time.Second {
+				t.Error("the execve is still in progress 10 s after the agent was paused")
+				break
+			}
 		}
-		time.Sleep(2 * permitDuration)
-		lease.Close()
-		waitUntil(t, "the command; if the bug is fixed, invert this test", func() bool { return unix.Access(filepath.Join(c.directory, "ready"), unix.F_OK) == nil })
-		return errLaunchBlocked
-	}
-	child, err := children.start(t.Context(), c, m.buildMarker(firstGrant), os.Stderr)
-	requireSuccess(t, err)
-	<-child.exited
-	(&processTree{main: child, isChild: true}).release()
+		_, _ = agent.Process.Kill(), agent.Wait()
+		m.reopen()
+	})
 }
 
 func TestGrantIsReturnedIfTheAgentIsKilledBeforeItsCommandRuns(t *testing.T) {

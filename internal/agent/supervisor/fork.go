@@ -72,6 +72,10 @@ type childProgram struct {
 	message       childMessage
 	permit        clock.Instant
 	now           unix.Timespec
+
+	isWatchdog  bool
+	controlPoll unix.PollFd
+	timeout     unix.Timespec
 }
 
 // descriptorLimits holds the RLIMIT_NOFILE with which this process started, and the one to which Go has raised it.
@@ -116,6 +120,10 @@ func newChildProgram(c command, sources [parentPipeDescriptor + 1]int) (*childPr
 	}
 	if !c.keepsSession {
 		add(stageSession, unix.SYS_SETSID, 0, 0, 0)
+	}
+	if c.isWatchdog {
+		p.isWatchdog, p.controlPoll = true, unix.PollFd{Fd: controlDescriptor, Events: unix.POLLIN}
+		return p, nil
 	}
 	if sources[parentPipeDescriptor] >= 0 {
 		p.armParentPipe()
@@ -167,7 +175,11 @@ func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
 	if p.runCalls(p.descriptorCalls) {
 		p.closeDescriptors()
 		p.runParentPipeCalls()
-		if p.readPermit() && p.runCalls(p.setupCalls) {
+		if p.isWatchdog {
+			for isValid := p.runCalls(p.setupCalls); isValid; {
+				isValid = p.readPermit() && p.awaitRenewal()
+			}
+		} else if p.readPermit() && p.runCalls(p.setupCalls) {
 			p.resetSignals()
 			p.message.Stage = stagePermit
 			for p.sendMessage(); p.readPermit() && p.tryExec(); {

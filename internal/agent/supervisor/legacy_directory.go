@@ -109,10 +109,8 @@ func (s *Supervisor) linkLegacyDirectory(spec *Spec, directoryName string) {
 
 // readLegacyDirectory also tries the working directory of pid, because a process may overwrite its environment.
 func readLegacyDirectory(pid int) string {
-	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
 	workingDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
-	paths := slices.DeleteFunc(strings.Split(string(environment), "\x00"), func(variable string) bool { return !strings.HasPrefix(variable, "LUMEN_DATA_DIRECTORY=") })
-	for _, path := range append(paths, workingDirectory) {
+	for _, path := range []string{readVariables(pid)["LUMEN_DATA_DIRECTORY"], workingDirectory} {
 		if match := legacyPathPattern.FindStringSubmatch(path); match != nil {
 			return match[1]
 		}

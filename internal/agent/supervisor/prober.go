@@ -107,6 +107,9 @@ func (a *attempt) checkReadiness(ctx context.Context, guard *portGuard, mainPID 
 	if err == nil && !a.isExternal() && mainPID != 0 {
 		err = probe.CheckNotStopped(mainPID)
 	}
+	if err == nil {
+		a.holdListenerUnits()
+	}
 	return err
 }
 

@@ -149,12 +149,17 @@ func TestHungUnitKeepsItsGrantUntilItsExit(t *testing.T) {
 	m.mutex.Lock()
 	a := m.attempts[0]
 	m.mutex.Unlock()
-	unshareMounts(t)
-	requireSuccess(t, unix.Mount("tmpfs", "/run", "tmpfs", 0, ""))
-	requireSuccess(t, os.MkdirAll("/run/systemd/system", directoryMode))
+	simulateSystemd(t)
 	if m.CloseDepartedGrant(firstGrant); hasFired(a.gated.exited) {
 		t.Fatal("the grant of a unit that the plan lacks closed before its exit")
 	}
 	m.NoteCallerExit(firstGrant)
 	m.waitForLastPhase(firstGrant, region.PhaseExited)
+}
+
+// simulateSystemd makes isSystemdRunning true for the calling goroutine.
+func simulateSystemd(t *testing.T) {
+	unshareMounts(t)
+	requireSuccess(t, unix.Mount("tmpfs", "/run", "tmpfs", 0, ""))
+	requireSuccess(t, os.MkdirAll("/run/systemd/system", directoryMode))
 }

@@ -44,12 +44,16 @@ func (s *Supervisor) listRunningAttempts() (running []*attempt) {
 	defer s.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.attempts)) {
 		if a := s.attempts[id]; !a.isRestoredClosed {
+			a.listenerUnits = a.findListenerUnits()
 			running = append(running, a)
 		}
 	}
 	hasOpenGrant := func(id region.InstanceID) bool { return s.attempts[id] != nil && !s.attempts[id].isRestoredClosed }
-	for _, a := range s.listExternalUnitAttempts() {
-		if !hasOpenGrant(a.grant.Instance) {
+	for _, a := range s.listExternalAttempts() {
+		if hasOpenGrant(a.grant.Instance) {
+			continue
+		}
+		if a.listenerUnits = a.findListenerUnits(); len(a.listHeldUnits()) > 0 {
 			a.finished.set()
 			running = append(running, a)
 		}
@@ -67,6 +71,7 @@ func (s *Supervisor) listRunningAttempts() (running []*attempt) {
 			}
 		})
 	}
+	excludeNamedUnits(running)
 	return running
 }
 

@@ -67,6 +67,17 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		}
 		defer func() { go closeParentPipe(parentPipe) }()
 	}
+	if notePermit := c.notePermit; notePermit != nil && parentPipe != nil {
+		w, err := t.startWatchdog(parentPipe)
+		if err != nil {
+			return nil, err
+		}
+		defer t.stopWatchdog(w)
+		c.notePermit = func(expiry clock.Instant) {
+			w.renewPermit(expiry)
+			notePermit(expiry)
+		}
+	}
 	child, control, err := t.forkChild(c, output, parentPipe)
 	if err != nil {
 		return nil, fmt.Errorf("fork: %w", err)

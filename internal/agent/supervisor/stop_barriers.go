@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 const (
@@ -36,12 +37,33 @@ func formatBarrierName(unit string) string { return barrierPrefix + unit + barri
 
 // startStopBarriers does for the units of external instances what lumen-wait.conf does for a gated one. The caller holds the mutex.
 func (s *Supervisor) startStopBarriers() {
+	var units []string
+	for _, a := range s.listExternalAttempts() {
+		units = append(units, a.listHeldUnits()...)
+	}
+	s.holdUnits(units)
+}
+
+// holdListenerUnits follows each successful probe. After the first, it starts the barriers of findListenerUnits.
+func (a *attempt) holdListenerUnits() {
+	if s := a.supervisor; a.spec.Type == manifest.TypeExternal {
+		a.barrierOnce.Do(func() {
+			s.goroutines.Go(func() {
+				units := a.findListenerUnits()
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.holdUnits(units)
+			})
+		})
+	}
+}
+
+// holdUnits starts the barriers of units. The caller holds the mutex.
+func (s *Supervisor) holdUnits(units []string) {
 	var names []string
-	for _, a := range s.listExternalUnitAttempts() {
-		for _, unit := range a.listHeldUnits() {
-			if !s.hasBarrier[unit] {
-				s.hasBarrier[unit], names = true, append(names, formatBarrierName(unit))
-			}
+	for _, unit := range units {
+		if !s.hasBarrier[unit] {
+			s.hasBarrier[unit], names = true, append(names, formatBarrierName(unit))
 		}
 	}
 	if len(names) == 0 || s.ctx.Err() != nil || !isSystemdRunning() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ type Supervisor struct {
 	stateFiles  *latestQueue[savedState]
 	buildSlots  sync.Map // from buildKey to *buildSlot
 	launchSlots chan struct{}
+	findUnits   func(context.Context, []netip.AddrPort) []string // findEndpointUnits, except in tests
 
 	hasCompleteRecords bool                           // at Open, the state holder had the record of completenessID
 	firstReadyTimes    map[region.Grant]clock.Instant // constant after Open
@@ -72,6 +74,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		observations: map[region.InstanceID]*observation{},
 		stateFiles:   newLatestQueue[savedState](),
 		launchSlots:  make(chan struct{}, launchSlotCount),
+		findUnits:    findEndpointUnits,
 		diagnoses:    map[region.InstanceID]Diagnosis{},
 		hasBarrier:   map[string]bool{},
 		rotatedBytes: map[string]int64{},

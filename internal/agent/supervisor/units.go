@@ -16,9 +16,12 @@ var (
 	unitSuffixes         = []string{".service", ".socket", ".target", ".mount", ".automount", ".swap", ".timer", ".path", ".slice", ".scope"}
 )
 
-// listUnits returns the systemd units that an instance runs as. Those of an external instance are the
+// listUnits returns the systemd units that an instance runs as.
+func (a *attempt) listUnits() []string { return append(a.listNamedUnits(), a.listenerUnits...) }
+
+// listNamedUnits returns the unit of a gated instance's caller. Those of an external instance are the
 // operands of systemctl in the first of its stop_command, command and probe that has any.
-func (a *attempt) listUnits() []string {
+func (a *attempt) listNamedUnits() []string {
 	if strings.HasSuffix(a.gated.callerID, ".service") {
 		return []string{a.gated.callerID}
 	}
@@ -61,14 +64,11 @@ func parseUnitNames(arguments []string, variables map[string]string) (units []st
 	return units
 }
 
-// listExternalUnitAttempts returns an attempt without a grant for each external instance that has a unit. The caller holds the mutex.
-func (s *Supervisor) listExternalUnitAttempts() (attempts []*attempt) {
+// listExternalAttempts returns an attempt without a grant for each external instance. The caller holds the mutex.
+func (s *Supervisor) listExternalAttempts() (attempts []*attempt) {
 	for id, spec := range s.getSpecs() {
-		if spec.Type != manifest.TypeExternal || spec.IsRemoved {
-			continue
-		}
-		if a := s.newAttempt(record{Instance: id}); len(a.listHeldUnits()) > 0 {
-			attempts = append(attempts, a)
+		if spec.Type == manifest.TypeExternal && !spec.IsRemoved {
+			attempts = append(attempts, s.newAttempt(record{Instance: id}))
 		}
 	}
 	return attempts

@@ -2,11 +2,13 @@ package supervisor
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestParseUnitNames(t *testing.T) {
@@ -51,4 +53,49 @@ func TestShutdownReleasesExternalUnitAfterStopJobOfDependent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSelectForeignUnits(t *testing.T) {
+	paths := []string{
+		"/", "/init.scope", "/system.slice/lumen-agent.service", "/system.slice/own.service",
+		"/system.slice/system-db.slice/db@1.service", "/system.slice/system-db.slice/db@1.service/inner.service",
+	}
+	if actual, expected := selectForeignUnits(paths, "1:cpu:/\n0::/system.slice/own.service\n"), []string{"db@1.service"}; !slices.Equal(actual, expected) {
+		t.Errorf("selectForeignUnits() = %q, expected %q", actual, expected)
+	}
+}
+
+// OP3
+func TestUnitOfAnExternalListenerIsHeldUntilItsShutdownStep(t *testing.T) {
+	t.Parallel()
+	if isSystemdRunning() {
+		t.Skip("the agent would start a barrier in the host's systemd")
+	}
+	m := newTestMachine(t, newExternalSpec(": >ready"))
+	m.reopen()
+	m.findUnits = func(context.Context, []netip.AddrPort) []string { return []string{"lumen-test.service"} }
+	m.Launch(firstGrant)
+	waitUntil(t, "the barrier", func() bool {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return m.hasBarrier["lumen-test.service"]
+	})
+	isReleased := false
+	requireSuccess(t, m.stopAttempts(t.Context(), m.listRunningAttempts(), nil, func(_ context.Context, arguments ...string) ([]byte, error) {
+		isReleased = isReleased || slices.Contains(arguments, "lumen-stop-barrier@lumen-test.service.target")
+		return []byte("1 lumen-stop-barrier@lumen-test.service.target stop waiting"), nil
+	}))
+	if !isReleased {
+		t.Error("the shutdown did not release the barrier")
+	}
+}
+
+func TestKnownExternalUnitWithoutNameOrPortIsNotHeld(t *testing.T) {
+	t.Parallel()
+	spec := newExternalSpec("control.sh start")
+	spec.StopCommand = []string{"control.sh", "stop"}
+	m := newTestMachine(t, spec)
+	m.reopen()
+	simulateSystemd(t)
+	testsupport.ExpectKnownIssue(t, len(m.listRunningAttempts()) == 0, "a shutdown finds no unit of the instance")
 }
