@@ -50,7 +50,6 @@ func (l testLedger) applyWithReuse(body string) {
 		successor.ReclaimDomains(l.IsDomainUnused)
 		successor.Declare(regiontest.CompilePlan(l.t, body), true)
 		successor.RevokeMachines(l.IsMachineIdle)
-		successor.FreeIdleWatts(l.IsPresumedOn)
 	}), "")
 }
 

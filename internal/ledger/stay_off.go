@@ -16,11 +16,6 @@ func (s *State) GetIdleDraw(domain region.DomainID) region.Milliwatts {
 	return s.plan.Domains[domain].IdleWatts - s.usage.freedIdle[domain]
 }
 
-// IsPresumedOn takes a machine that the next plan revokes. The silence of one that is already revoked is no evidence.
-func (s *State) IsPresumedOn(id region.MachineID) bool {
-	return s.machines[id].Status.IsConfirmed() || s.plan.IsRevoked(id) && !s.machines[id].StaysOff
-}
-
 // freeIdleWatts subtracts (sign +1) or charges again (sign -1) the idle_watts of a machine.
 func (u *usage) freeIdleWatts(machine region.MachineID, sign int) {
 	watts := u.plan.Machines[machine].IdleWatts * region.Milliwatts(sign)

@@ -76,7 +76,7 @@ func (s *Successor) matchNames(source *Plan) idMapping {
 		machines: matchRows(&s.next.Machines, source.Machines,
 			func(machine *Machine) (string, bool) { return machine.Name, machine.IsRemoved },
 			func(id region.MachineID) bool {
-				return s.isMachineUnused != nil && active.IsRevoked(id) && active.Machines[id].IdleWatts == 0 && len(active.ListHostedInstances(id)) == 0 && s.isMachineUnused(id)
+				return s.isMachineUnused != nil && active.IsRevoked(id) && len(active.ListHostedInstances(id)) == 0 && s.isMachineUnused(id)
 			}),
 		services: matchRows(&s.next.Services, source.Services,
 			func(service *Service) (string, bool) { return service.Name, service.Admission == Removed },

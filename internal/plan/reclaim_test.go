@@ -81,7 +81,6 @@ func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 			next := buildSuccessor(t, active, func(successor *plan.Successor) {
 				successor.ReclaimRows(1, func(id region.InstanceID) bool { return isUnused[id] })
 				successor.ReclaimMachines(isAnyMachine)
-				defer successor.FreeIdleWatts(isNoMachine)
 				defer successor.RevokeMachines(isAnyMachine)
 				machine := rapid.IntRange(0, len(active.Machines)-1).Draw(t, "machine")
 				switch hosted, kind := active.Machines[machine].Instances, rapid.IntRange(0, 3).Draw(t, "kind"); {
@@ -129,7 +128,6 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 			successor.ReclaimDomains(func(region.DomainID) bool { return true })
 			change(successor)
 			successor.RevokeMachines(isAnyMachine)
-			successor.FreeIdleWatts(isNoMachine)
 		})
 	}
 	for step := 1; step < 200; step++ {
@@ -198,7 +196,6 @@ func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			successor.Declare(declared, true)
 			successor.RevokeMachines(isAnyMachine)
-			successor.FreeIdleWatts(isNoMachine)
 		})
 		for id, row := range active.Instances {
 			if owner := active.GetDirectoryOwner(region.InstanceID(id)); active.Instances[owner].Machine != row.Machine {
@@ -210,5 +207,3 @@ func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
 		t.Errorf("the removed machine has the rows %v, expected none", actual)
 	}
 }
-
-func isNoMachine(region.MachineID) bool { return false }

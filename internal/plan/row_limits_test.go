@@ -142,7 +142,6 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 			successor.ReclaimMachines(isAnyMachine)
 			successor.Declare(changed, true)
 			successor.RevokeMachines(isAnyMachine)
-			successor.FreeIdleWatts(isNoMachine)
 			if active, err = successor.Build(); err != nil {
 				b.Fatal(err)
 			}

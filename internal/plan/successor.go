@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/parallel"
@@ -65,19 +64,7 @@ func (s *Successor) RevokeMachines(isIdle func(region.MachineID) bool) {
 	for id := range s.next.Machines {
 		machine := &s.next.Machines[id]
 		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(region.MachineID(id)))
-	}
-}
-
-// FreeIdleWatts follows RevokeMachines. A revoked machine for which isOn is true keeps its idle_watts, unless another name declares its address (P2).
-func (s *Successor) FreeIdleWatts(isOn func(region.MachineID) bool) {
-	isDeclared := map[netip.Addr]bool{}
-	for id := range s.next.Machines {
-		if machine := &s.next.Machines[id]; !machine.IsRemoved {
-			isDeclared[machine.Address] = true
-		}
-	}
-	for id := range s.next.Machines {
-		if machine := &s.next.Machines[id]; machine.IsRevoked && (isDeclared[machine.Address] || !isOn(region.MachineID(id))) {
+		if machine.IsRevoked {
 			machine.IdleWatts = 0
 		}
 	}

@@ -133,7 +133,6 @@ func TestSuccessorDeclaresTheManifestUnderStableIDs(t *testing.T) {
 			next := buildSuccessor(t, active, func(successor *plan.Successor) {
 				change(successor)
 				successor.RevokeMachines(isAnyMachine) // the others keep their idle_watts
-				successor.FreeIdleWatts(isNoMachine)
 			})
 			if difference := cmp.Diff(describeDeclarations(expected), describeDeclarations(next)); difference != "" {
 				t.Fatalf("declarations (-expected +actual):\n%s", difference)

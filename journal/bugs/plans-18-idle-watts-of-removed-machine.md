@@ -4,4 +4,4 @@
 - **Symptom:** A start exceeded the budget.
 - **Cause:** The removal set them to 0.
 - **Fix:** They stay until the machine is revoked. A machine without grants is revoked at its removal, and can no longer be heard, so `apply` names it as one to power off.
-- **Test:** `TestRemovedMachineKeepsItsIdleWattsUntilItStaysOff`; script plans/18.
+- **Test:** `TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked`; script plans/18.

@@ -3,6 +3,5 @@
 - **Found by:** a model testing plan changes.
 - **Symptom:** After the removal of a machine without grants, a start exceeded the budget.
 - **Cause:** The revocation set them to 0, although the machine was sending heartbeats.
-- **Fix:** A machine that is confirmed at its revocation keeps them, and its row, until `lumen stay-off` or until another name declares its address.
-- **Cost:** The removal of a live machine, also by the sync, needs a `lumen stay-off` to return its headroom. `lumen doctor` fails until then.
-- **Test:** `TestRemovedMachineKeepsItsIdleWattsUntilItStaysOff`, `TestRenamedMachineIsChargedOnce`; script plans/18.
+- **Fix:** None; the bug is open. Charging such a machine until `lumen stay-off` was tried and undone. A revoked machine cannot be heard, so nothing shows when it is off. Each removal of a live machine, also by the sync, then kept watts and a plan row until an operator acted, and enough of them would stall an unattended recovery. The budget rule of the manifest counts only declared machines, and `apply` names those to power off.
+- **Test:** `TestKnownRevokedMachineLosesItsIdleWattsWhileItIsOn`, which is expected to fail, and `TestReplacedLiveMachinesLeaveNoWattsOrRows`.

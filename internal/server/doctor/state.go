@@ -54,22 +54,19 @@ func checkPlacement(state *ledger.State) client.Check {
 	}.buildCheck(findings)
 }
 
-// checkRemovedMachines finds the power that only a fence or a stay-off frees.
+// checkRemovedMachines finds the power that only a fence frees.
 func checkRemovedMachines(state *ledger.State) client.Check {
 	compiled := state.Plan()
 	var findings []string
 	for id := range region.MachineID(len(compiled.Machines)) {
 		machine := &compiled.Machines[id]
-		if machine.IsRevoked && machine.IdleWatts > 0 && !state.GetMachine(id).StaysOff {
-			findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen stay-off machine/%[1]s --reason TEXT", machine.Name, machine.IdleWatts))
-		}
 		if !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed() || state.IsMachineIdle(id) {
 			continue
 		}
 		findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)))
 	}
 	return rule{
-		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and they or their grants still hold power",
+		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and their grants still hold power",
 		"Make sure that each is powered off, and then run its command.",
 	}.buildCheck(findings)
 }

@@ -166,7 +166,6 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		}
 	}
 	b.successor.RevokeMachines(b.State.IsMachineIdle)
-	b.successor.FreeIdleWatts(b.State.IsPresumedOn)
 	if next, err = b.successor.Build(); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("removed instances keep running, with their power and ports, unless you pass --stop-removed", running)
 	}
 	warn("removed instances on silent machines keep their power until lumen fence names", b.listSilentOrigins(next))
-	warn("revoked machines keep their idle_watts until they are powered off and lumen stay-off names", b.listChargedRevocations(next))
+	warn("the idle_watts of revoked machines are no longer charged; power off", b.listFreedMachines(next))
 	if request.Manifest != nil {
 		moves := column.Map(next.Moves, func(move plan.Move) string { return formatMove(next, move) })
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
@@ -119,10 +119,10 @@ func (b *builder) listReaddressedMachines(next *plan.Plan) (names []string) {
 	return names
 }
 
-// listChargedRevocations returns the machines that next revokes and still charges.
-func (b *builder) listChargedRevocations(next *plan.Plan) (names []string) {
+// listFreedMachines returns the live machines whose idle_watts end with their revocation.
+func (b *builder) listFreedMachines(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
-		if machine := &next.Machines[id]; machine.IdleWatts > 0 && machine.IsRevoked && !b.Active.Plan.IsRevoked(id) {
+		if machine := &b.Active.Plan.Machines[id]; machine.IdleWatts > 0 && next.IsRevoked(id) && b.State.GetMachine(id).Status.IsConfirmed() {
 			names = append(names, machine.Name)
 		}
 	}

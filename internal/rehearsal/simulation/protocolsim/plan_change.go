@@ -52,7 +52,6 @@ func (s *simulation) requestPlanChange(n *node) {
 	successor.NoteProcesses(n.getState().BuildProcessFilter())
 	name := s.drawPlanChange(successor, active)
 	successor.RevokeMachines(n.getState().IsMachineIdle)
-	successor.FreeIdleWatts(n.getState().IsPresumedOn)
 	next := requireValue(successor.Build())
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
 	stopsRemoved := !s.isInFaultPhase() || s.random.drawChance(0.3)
