@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -153,18 +154,30 @@ func TestStoppingMembersCountTowardNoQuorum(t *testing.T) {
 	l.expectWave("mon/0 mon/1")
 }
 
-// A ready member has not been signalled. That is all that shows it in the plan of an earlier release.
+// loseMemberAfterIgnoredStop leaves mon/0 idle, and mon/1 in phase with a stop order.
+func loseMemberAfterIgnoredStop(t *testing.T, serviceType string, phase region.Phase) testLedger {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: mon, machines: [m1, m2], min_ready: 2, start_together: true, port: 80, probe: {tcp: true}, type: "+serviceType+"}]")
+	l.expectWave("mon/0 mon/1")
+	l.reportPhase("mon/1", phase)
+	l.submitControl(ActionStop, "mon")
+	l.submitControl(ActionStart, "mon")
+	l.reportPhase("mon/0", region.PhaseExited)
+	l.raiseGeneration()
+	return l
+}
+
+// To the ledger, an external service in the plan of an earlier release is like one with a stop_command.
+const externalWithStopCommand = "external, stop_command: [stop]"
+
 func TestMembersThatIgnoreAStopCountTowardTheQuorum(t *testing.T) {
-	for fields, phase := range map[string]region.Phase{"type: external": region.PhaseStarting, "type: external, stop_command: [stop]": region.PhaseRunning} {
-		l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: mon, machines: [m1, m2], min_ready: 2, start_together: true, port: 80, probe: {tcp: true}, "+fields+"}]")
-		l.expectWave("mon/0 mon/1")
-		l.reportPhase("mon/1", phase)
-		l.submitControl(ActionStop, "mon")
-		l.submitControl(ActionStart, "mon")
-		l.reportPhase("mon/0", region.PhaseExited)
-		l.raiseGeneration()
-		l.expectWave("mon/0")
-	}
+	loseMemberAfterIgnoredStop(t, "external", region.PhaseStarting).expectWave("mon/0")
+	loseMemberAfterIgnoredStop(t, externalWithStopCommand, region.PhaseRunning).expectWave("mon/0")
+}
+
+// Nothing tells a member that is about to exit from one that never will.
+func TestKnownUnreadyMemberThatNeverStopsBlocksItsQuorum(t *testing.T) {
+	l := loseMemberAfterIgnoredStop(t, externalWithStopCommand, region.PhaseStarting)
+	testsupport.ExpectKnownIssue(t, l.CountMissingMembers(0) > 1, "mon/0 waits for the exit of mon/1")
 }
 
 // P4

@@ -120,6 +120,7 @@ services: [{name: db, machines: [m1]}]`, version)
 	l := newRunningLedger(t, formatVersion(1))
 	for version := 2; version < 10; version++ {
 		l.applyWithReuse(formatVersion(version))
+		l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
 	}
 	l.expectDraw(0, 500)
 	if name := l.plan.Machines[m2].Name; name == "node1" {
