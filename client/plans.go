@@ -47,6 +47,8 @@ type Move struct {
 	Port    uint16 `json:"port,omitempty"` // 0 keeps the instance's port
 	// OnlyNeeded limits the move of a machine or a domain to the instances that min_ready lacks on the other live machines.
 	OnlyNeeded bool `json:"only_needed,omitempty"`
+	// DirectoriesChecked accepts a data directory at the destination of which the plan does not record whose data it has.
+	DirectoriesChecked bool `json:"directories_checked,omitempty"`
 }
 
 // PlanChangeResult says what a plan change did, or would do.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
 
 	"lumen.example/lumen.git/client"
@@ -22,6 +23,7 @@ const maxReportedLaunchProblems = 8
 func (p *process) registerHostHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/host", httpapi.Handler(p.handleGetHost))
 	mux.Handle("POST /v1/survey", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handleSurvey)))
+	mux.Handle("POST /v1/used-directories", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handleListUsedDirectories)))
 }
 
 func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
@@ -50,6 +52,23 @@ func (p *process) handleSurvey(request *http.Request) (any, *client.Error) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "the survey has %d targets, above the limit of %d", len(targets), agentclient.MaxSurveyTargets)
 	}
 	return p.newPeerClient().SurveyAgents(request.Context(), targets), nil
+}
+
+func (p *process) handleListUsedDirectories(request *http.Request) (any, *client.Error) {
+	var names []string
+	if failure := httpapi.DecodeBody(request, &names); failure != nil {
+		return nil, failure
+	}
+	for _, name := range names {
+		if !filepath.IsLocal(name) || filepath.Base(name) != name {
+			return nil, httpapi.NewError(http.StatusBadRequest, "%q is not the name of a data directory", name)
+		}
+	}
+	var inspector supervisor.Inspector
+	if failure := p.inspectCore(func(_ *Core, runner supervisor.Runner) { inspector = runner }); failure != nil {
+		return nil, failure
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !inspector.IsDirectoryUsed(name) }), nil
 }
 
 func (p *process) newPeerClient() agentclient.Client {

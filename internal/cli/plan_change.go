@@ -106,6 +106,7 @@ func newMoveCommand() *cobra.Command {
 	}
 	options, move := addPlanChangeFlags(command), client.Move{}
 	command.Flags().BoolVar(&move.OnlyNeeded, "needed", false, "move only the instances that min_ready lacks on the other live machines")
+	command.Flags().BoolVar(&move.DirectoriesChecked, "directories-checked", false, "accept data at the destination whose owner the plan does not record")
 	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
 	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		move.Instance, options.change.Move = arguments[0], &move

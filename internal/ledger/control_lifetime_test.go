@@ -176,6 +176,22 @@ func TestStopFollowsTheEdgesOfRefusedServices(t *testing.T) {
 	}
 }
 
+func TestStopFollowsTheEdgesOfRemovedServices(t *testing.T) {
+	const database = "{name: db, machines: [m1]}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+database+
+		", {name: api, machines: [m2], depends_on: [db]}, {name: web, machines: [m2], depends_on: [api]}]")
+	for _, name := range []string{"db/0", "api/0", "web/0"} {
+		l.startInstance(name)
+	}
+	l.applyServices(database)
+	l.applyServices(database + ", {name: cache, machines: [m1]}")
+	l.submitControl(ActionStop, "region")
+	for _, name := range []string{"web/0", "api/0", "db/0"} {
+		l.expectStops(name)
+		l.reportPhase(name, region.PhaseExited)
+	}
+}
+
 func TestLoweredMinReadyEndsOnlyWithAnOutage(t *testing.T) {
 	for name, test := range map[string]struct {
 		disturb  func(testLedger)

@@ -5,7 +5,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/digraph"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -16,14 +15,11 @@ type stopGraph struct {
 	order    []digraph.Vertex // dependents first
 }
 
-// listUnadmittedEdges returns the edges from and to refused and blocked services, whose instances an earlier plan may have started.
 func (s *State) listUnadmittedEdges() []plan.Edge {
 	if !s.HasRules(Version3) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Concat(s.plan.RefusalEdges, s.plan.UnusedEdges, s.plan.WaivedEdges), func(edge plan.Edge) bool {
-		return edge.From == manifest.OrchestratorID || edge.To == manifest.OrchestratorID
-	})
+	return s.plan.ListStopOnlyEdges()
 }
 
 // buildStopGraph leaves out the soft edges that would close a cycle, as the plan does.

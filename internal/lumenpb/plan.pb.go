@@ -44,8 +44,14 @@ type EncodedPlan struct {
 	FormerRows []uint32 `protobuf:"varint,310,rep,packed,name=former_rows,json=formerRows,proto3" json:"former_rows,omitempty"`
 	LaterRows  []uint32 `protobuf:"varint,311,rep,packed,name=later_rows,json=laterRows,proto3" json:"later_rows,omitempty"`
 	// False in the plans of earlier releases, which lack these pairs.
-	HasLaterRows   bool  `protobuf:"varint,312,opt,name=has_later_rows,json=hasLaterRows,proto3" json:"has_later_rows,omitempty"`
-	ReplaceAfterNs int64 `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
+	HasLaterRows bool `protobuf:"varint,312,opt,name=has_later_rows,json=hasLaterRows,proto3" json:"has_later_rows,omitempty"`
+	// Some row that an earlier release removed may lack its pair.
+	HasUntracedRows bool `protobuf:"varint,313,opt,name=has_untraced_rows,json=hasUntracedRows,proto3" json:"has_untraced_rows,omitempty"`
+	// The data directories of the most recently reused rows, oldest first. Only a later move reads them.
+	OrphanDirectories []*PlanDirectory `protobuf:"bytes,314,rep,name=orphan_directories,json=orphanDirectories,proto3" json:"orphan_directories,omitempty"`
+	// The edges from removed services that may still run. They order only stops.
+	RemovedEdges   *PlanEdges `protobuf:"bytes,315,opt,name=removed_edges,json=removedEdges,proto3" json:"removed_edges,omitempty"`
+	ReplaceAfterNs int64      `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
 	// The manifest has `break_cycles: fastest`.
 	BreaksFastest bool `protobuf:"varint,190,opt,name=breaks_fastest,json=breaksFastest,proto3" json:"breaks_fastest,omitempty"`
 	// One value per instance, as in PlanInstances.machine_deltas. Empty until a row has been reused, and beside packed_columns.
@@ -222,6 +228,27 @@ func (x *EncodedPlan) GetHasLaterRows() bool {
 	return false
 }
 
+func (x *EncodedPlan) GetHasUntracedRows() bool {
+	if x != nil {
+		return x.HasUntracedRows
+	}
+	return false
+}
+
+func (x *EncodedPlan) GetOrphanDirectories() []*PlanDirectory {
+	if x != nil {
+		return x.OrphanDirectories
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetRemovedEdges() *PlanEdges {
+	if x != nil {
+		return x.RemovedEdges
+	}
+	return nil
+}
+
 func (x *EncodedPlan) GetReplaceAfterNs() int64 {
 	if x != nil {
 		return x.ReplaceAfterNs
@@ -264,6 +291,84 @@ func (x *EncodedPlan) GetHandoverAfterNs() int64 {
 	return 0
 }
 
+// PlanDirectory is the data directory SERVICE-PORT-NUMBER of a machine.
+type PlanDirectory struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Machine uint32                 `protobuf:"varint,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Port    uint32                 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
+	Number  uint32                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// The present row of the instance that had it last, or -1.
+	User          int32 `protobuf:"zigzag32,5,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanDirectory) Reset() {
+	*x = PlanDirectory{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanDirectory) ProtoMessage() {}
+
+func (x *PlanDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanDirectory.ProtoReflect.Descriptor instead.
+func (*PlanDirectory) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PlanDirectory) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *PlanDirectory) GetMachine() uint32 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *PlanDirectory) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *PlanDirectory) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PlanDirectory) GetUser() int32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
 type PlanRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChangeCount   uint32                 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
@@ -274,7 +379,7 @@ type PlanRevision struct {
 
 func (x *PlanRevision) Reset() {
 	*x = PlanRevision{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +391,7 @@ func (x *PlanRevision) String() string {
 func (*PlanRevision) ProtoMessage() {}
 
 func (x *PlanRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[1]
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +404,7 @@ func (x *PlanRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRevision.ProtoReflect.Descriptor instead.
 func (*PlanRevision) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlanRevision) GetChangeCount() uint32 {
@@ -327,7 +432,7 @@ type PlanStrings struct {
 
 func (x *PlanStrings) Reset() {
 	*x = PlanStrings{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +444,7 @@ func (x *PlanStrings) String() string {
 func (*PlanStrings) ProtoMessage() {}
 
 func (x *PlanStrings) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +457,7 @@ func (x *PlanStrings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStrings.ProtoReflect.Descriptor instead.
 func (*PlanStrings) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanStrings) GetConcatenation() string {
@@ -383,7 +488,7 @@ type PlanDomain struct {
 
 func (x *PlanDomain) Reset() {
 	*x = PlanDomain{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +500,7 @@ func (x *PlanDomain) String() string {
 func (*PlanDomain) ProtoMessage() {}
 
 func (x *PlanDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +513,7 @@ func (x *PlanDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDomain.ProtoReflect.Descriptor instead.
 func (*PlanDomain) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanDomain) GetName() string {
@@ -476,7 +581,7 @@ type PlanMachines struct {
 
 func (x *PlanMachines) Reset() {
 	*x = PlanMachines{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +593,7 @@ func (x *PlanMachines) String() string {
 func (*PlanMachines) ProtoMessage() {}
 
 func (x *PlanMachines) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +606,7 @@ func (x *PlanMachines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMachines.ProtoReflect.Descriptor instead.
 func (*PlanMachines) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanMachines) GetNames() *PlanStrings {
@@ -613,7 +718,7 @@ type PlanService struct {
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +730,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +743,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanService) GetAdmission() uint32 {
@@ -820,7 +925,7 @@ type PlanPreparation struct {
 
 func (x *PlanPreparation) Reset() {
 	*x = PlanPreparation{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +937,7 @@ func (x *PlanPreparation) String() string {
 func (*PlanPreparation) ProtoMessage() {}
 
 func (x *PlanPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +950,7 @@ func (x *PlanPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPreparation.ProtoReflect.Descriptor instead.
 func (*PlanPreparation) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanPreparation) GetEstimateNs() int64 {
@@ -886,7 +991,7 @@ type PlanInstances struct {
 
 func (x *PlanInstances) Reset() {
 	*x = PlanInstances{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1003,7 @@ func (x *PlanInstances) String() string {
 func (*PlanInstances) ProtoMessage() {}
 
 func (x *PlanInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1016,7 @@ func (x *PlanInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInstances.ProtoReflect.Descriptor instead.
 func (*PlanInstances) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanInstances) GetRunServices() []uint32 {
@@ -962,7 +1067,7 @@ type PlanEdges struct {
 
 func (x *PlanEdges) Reset() {
 	*x = PlanEdges{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[8]
+	mi := &file_lumen_v1_plan_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1079,7 @@ func (x *PlanEdges) String() string {
 func (*PlanEdges) ProtoMessage() {}
 
 func (x *PlanEdges) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[8]
+	mi := &file_lumen_v1_plan_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1092,7 @@ func (x *PlanEdges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdges.ProtoReflect.Descriptor instead.
 func (*PlanEdges) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanEdges) GetFromDeltas() []int32 {
@@ -1022,7 +1127,8 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xf6\b\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xa7\n" +
+	"\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -1045,13 +1151,22 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"formerRows\x12\x1e\n" +
 	"\n" +
 	"later_rows\x18\xb7\x02 \x03(\rR\tlaterRows\x12%\n" +
-	"\x0ehas_later_rows\x18\xb8\x02 \x01(\bR\fhasLaterRows\x12(\n" +
+	"\x0ehas_later_rows\x18\xb8\x02 \x01(\bR\fhasLaterRows\x12+\n" +
+	"\x11has_untraced_rows\x18\xb9\x02 \x01(\bR\x0fhasUntracedRows\x12G\n" +
+	"\x12orphan_directories\x18\xba\x02 \x03(\v2\x17.lumen.v1.PlanDirectoryR\x11orphanDirectories\x129\n" +
+	"\rremoved_edges\x18\xbb\x02 \x01(\v2\x13.lumen.v1.PlanEdgesR\fremovedEdges\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
 	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\x12&\n" +
 	"\x0epacked_columns\x18\xfa\x01 \x01(\fR\rpackedColumns\x12+\n" +
-	"\x11handover_after_ns\x18\x84\x02 \x01(\x03R\x0fhandoverAfterNs\"G\n" +
+	"\x11handover_after_ns\x18\x84\x02 \x01(\x03R\x0fhandoverAfterNs\"\x83\x01\n" +
+	"\rPlanDirectory\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\rR\amachine\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\rR\x04port\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\rR\x06number\x12\x12\n" +
+	"\x04user\x18\x05 \x01(\x11R\x04user\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
@@ -1145,39 +1260,42 @@ func file_lumen_v1_plan_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_plan_proto_rawDescData
 }
 
-var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lumen_v1_plan_proto_goTypes = []any{
 	(*EncodedPlan)(nil),     // 0: lumen.v1.EncodedPlan
-	(*PlanRevision)(nil),    // 1: lumen.v1.PlanRevision
-	(*PlanStrings)(nil),     // 2: lumen.v1.PlanStrings
-	(*PlanDomain)(nil),      // 3: lumen.v1.PlanDomain
-	(*PlanMachines)(nil),    // 4: lumen.v1.PlanMachines
-	(*PlanService)(nil),     // 5: lumen.v1.PlanService
-	(*PlanPreparation)(nil), // 6: lumen.v1.PlanPreparation
-	(*PlanInstances)(nil),   // 7: lumen.v1.PlanInstances
-	(*PlanEdges)(nil),       // 8: lumen.v1.PlanEdges
+	(*PlanDirectory)(nil),   // 1: lumen.v1.PlanDirectory
+	(*PlanRevision)(nil),    // 2: lumen.v1.PlanRevision
+	(*PlanStrings)(nil),     // 3: lumen.v1.PlanStrings
+	(*PlanDomain)(nil),      // 4: lumen.v1.PlanDomain
+	(*PlanMachines)(nil),    // 5: lumen.v1.PlanMachines
+	(*PlanService)(nil),     // 6: lumen.v1.PlanService
+	(*PlanPreparation)(nil), // 7: lumen.v1.PlanPreparation
+	(*PlanInstances)(nil),   // 8: lumen.v1.PlanInstances
+	(*PlanEdges)(nil),       // 9: lumen.v1.PlanEdges
 }
 var file_lumen_v1_plan_proto_depIdxs = []int32{
-	3,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
-	4,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
-	2,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
-	5,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
-	7,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
-	8,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
-	8,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
-	8,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
-	8,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
-	8,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
-	1,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
-	2,  // 11: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
-	2,  // 12: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
-	2,  // 13: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
-	6,  // 14: lumen.v1.PlanService.prepare:type_name -> lumen.v1.PlanPreparation
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
+	5,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
+	3,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
+	6,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
+	8,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
+	9,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
+	9,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
+	9,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
+	9,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
+	9,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
+	2,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
+	1,  // 11: lumen.v1.EncodedPlan.orphan_directories:type_name -> lumen.v1.PlanDirectory
+	9,  // 12: lumen.v1.EncodedPlan.removed_edges:type_name -> lumen.v1.PlanEdges
+	3,  // 13: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
+	3,  // 14: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
+	3,  // 15: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
+	7,  // 16: lumen.v1.PlanService.prepare:type_name -> lumen.v1.PlanPreparation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }
@@ -1191,7 +1309,7 @@ func file_lumen_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_plan_proto_rawDesc), len(file_lumen_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

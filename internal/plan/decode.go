@@ -45,6 +45,9 @@ func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGar
 	if message.GetBreaksFastest() {
 		p.BreakCycles = manifest.BreakFastest
 	}
+	if preferCompact {
+		message.OrphanDirectories = nil
+	}
 	collectGarbage()
 	columns, err := takeColumns(message)
 	if err != nil {
@@ -59,6 +62,7 @@ func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGar
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
 		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, p.decodeLaterRows,
+		p.decodeOrphanDirectories,
 	} {
 		if err := decodeTable(message); err != nil {
 			return nil, err

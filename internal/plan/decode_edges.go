@@ -41,6 +41,12 @@ func (p *Plan) decodeEdgeLists(message *lumenpb.EncodedPlan) (err error) {
 		return err
 	}
 	p.UnusedEdges, err = decodeEdges("unused_edges", message.GetUnusedEdges(), func(edge Edge) bool { return isEndpoint(edge.From) && isEndpoint(edge.To) })
+	if err != nil {
+		return err
+	}
+	p.removedEdges, err = decodeEdges("removed_edges", message.GetRemovedEdges(), func(edge Edge) bool {
+		return isDeclared(edge.From) && isDeclared(edge.To) && p.Services[edge.From].Admission == Removed
+	})
 	return err
 }
 

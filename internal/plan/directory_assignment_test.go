@@ -19,7 +19,9 @@ type planHistory struct {
 	running  []region.InstanceID
 	versions []*plan.Plan
 
-	reclaimsRows bool
+	reclaimsRows  bool
+	skipsEncoding bool // which takes most of the time
+	lastSuccessor *plan.Successor
 }
 
 func (h *planHistory) parsePlacement(text string) (placement manifest.Instance) {
@@ -32,7 +34,7 @@ func (h *planHistory) parsePlacement(text string) (placement manifest.Instance) 
 func (h *planHistory) getActive() *plan.Plan { return h.versions[len(h.versions)-1] }
 
 func (h *planHistory) changePlan(change func(*plan.Successor)) {
-	h.versions = append(h.versions, buildSuccessor(h.t, h.getActive(), func(successor *plan.Successor) {
+	prepareSuccessor := func(successor *plan.Successor) {
 		successor.NoteProcesses(func(id region.InstanceID) bool { return slices.Contains(h.running, id) })
 		earlier := slices.Clone(h.versions[:len(h.versions)-1])
 		slices.Reverse(earlier)
@@ -41,7 +43,18 @@ func (h *planHistory) changePlan(change func(*plan.Successor)) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 		}
 		change(successor)
-	}))
+		h.lastSuccessor = successor
+	}
+	if !h.skipsEncoding {
+		h.versions = append(h.versions, buildSuccessor(h.t, h.getActive(), prepareSuccessor))
+		return
+	}
+	prepareSuccessor(plan.NewSuccessor(h.getActive(), 1))
+	next, err := h.lastSuccessor.Build()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	h.versions = append(h.versions, next)
 }
 
 func (h *planHistory) compileManifest(placements string) *plan.Plan {

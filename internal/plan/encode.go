@@ -49,7 +49,11 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	}
 	message.DirectoryHeirs, message.DirectoryOwners = encodeRowPairs(p.directoryOwners)
 	message.FormerRows, message.LaterRows = encodeRowPairs(p.laterRows)
-	message.HasLaterRows = p.hasLaterRows
+	message.HasLaterRows, message.HasUntracedRows = p.hasLaterRows, p.hasUntracedRows
+	message.OrphanDirectories = column.Map(p.orphanDirectories, encodeDirectory)
+	if len(p.removedEdges) > 0 {
+		message.RemovedEdges = encodeEdges(p.removedEdges)
+	}
 	if p.needsPackedColumns() {
 		p.encodePackedColumns(message)
 	} else {

@@ -1,4 +1,7 @@
 package plan
 
 // ClearLaterRows makes a plan one of an earlier release.
-func ClearLaterRows(p *Plan) { p.laterRows, p.hasLaterRows = nil, false }
+func ClearLaterRows(p *Plan) { p.laterRows, p.orphanDirectories, p.hasLaterRows = nil, nil, false }
+
+// ClearRowPairs is ClearLaterRows for a plan whose predecessors are not traced.
+func ClearRowPairs(p *Plan) { p.laterRows = nil }

@@ -13,8 +13,8 @@ import (
 // A placement can have several removed rows, each with a data directory. Plan.laterRows says which of them an
 // instance returns to.
 
-// assignLaterRows follows assignDirectories.
-func (s *Successor) assignLaterRows() {
+// assignLaterRows follows assignDirectories. It returns the next row of each instance whose row changes.
+func (s *Successor) assignLaterRows() map[region.InstanceID]region.InstanceID {
 	active, p := s.active, s.next
 	destinations := map[region.InstanceID]region.InstanceID{}
 	for _, move := range listContinuations(active, p) {
@@ -35,16 +35,29 @@ func (s *Successor) assignLaterRows() {
 		}
 	}
 	maps.DeleteFunc(p.laterRows, func(id, _ region.InstanceID) bool { return p.IsDeclared(id) })
+	return destinations
 }
 
-// listContinuations pairs the rows that one instance has in two consecutive plans: at another port, after a move, or as the only one of its service.
+// listContinuations pairs the rows that one instance has in two consecutive plans: at another port, after a move, as the only one
+// of its service, or back in a row that it had left.
 func listContinuations(active, next *Plan) (moves []Move) {
 	for id := range active.Services {
 		if former, present := active.Services[id].Instances, next.Services[id].Instances; len(former) == 1 && len(present) == 1 && former[0] != present[0] {
 			moves = append(moves, Move{former[0], present[0]})
 		}
 	}
-	return slices.Concat(moves, ListDirectoryTransfers(active, next), ListRelocations(active, next))
+	moves = slices.Concat(moves, ListDirectoryTransfers(active, next), ListRelocations(active, next))
+	isPaired := map[region.InstanceID]bool{}
+	for _, move := range moves {
+		isPaired[move.Origin], isPaired[move.Destination] = true, true
+	}
+	for _, id := range ListAddedInstances(active, next) {
+		origin := active.findPresentRow(id)
+		if active.IsDeclared(origin) && !next.IsDeclared(origin) && next.HasSameInstance(active, id) && !isPaired[origin] && !isPaired[id] {
+			moves, isPaired[origin] = append(moves, Move{origin, id}), true
+		}
+	}
+	return moves
 }
 
 // NoteEarlierPlans takes the predecessors of the active plan, newest first, and must precede the change. They show which instance
@@ -55,13 +68,20 @@ func (s *Successor) NoteEarlierPlans(plans iter.Seq[*Plan]) {
 		return
 	}
 	traced := *s.active
-	traced.laterRows = traceLaterRows(s.active, plans)
-	maps.Copy(traced.laterRows, s.active.laterRows)
-	s.active = &traced
+	laterRows, isTraced := traceLaterRows(s.active, plans)
+	maps.Copy(laterRows, s.active.laterRows)
+	traced.laterRows, s.active = laterRows, &traced
+	for id, row := range traced.Instances {
+		if row.IsRemoved && traced.Services[row.Service].mayHaveData() && !isTraced[region.InstanceID(id)] {
+			s.next.hasUntracedRows = true
+			break
+		}
+	}
 }
 
-func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) map[region.InstanceID]region.InstanceID {
-	laterRows, next := map[region.InstanceID]region.InstanceID{}, active
+// traceLaterRows also returns the rows of which the plans show whether their instance has moved or was removed.
+func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) (map[region.InstanceID]region.InstanceID, map[region.InstanceID]bool) {
+	laterRows, isTraced, next := map[region.InstanceID]region.InstanceID{}, map[region.InstanceID]bool{}, active
 	presentRows := map[region.InstanceID]region.InstanceID{} // by row of next, where it differs
 	isSeen := map[region.InstanceID]bool{}                   // only the last instance of a row has its data there
 	for earlier := range earlierPlans {
@@ -75,6 +95,12 @@ func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) map[region.Insta
 				traced[move.Origin] = present
 			}
 		}
+		hasRestoredRow := map[region.ServiceID]bool{} // to which a removed instance may have returned
+		for _, id := range ListAddedInstances(earlier, next) {
+			if next.HasSameInstance(earlier, id) {
+				hasRestoredRow[next.Instances[id].Service] = true
+			}
+		}
 		for _, id := range ListAddedInstances(next, earlier) {
 			present, isContinued := traced[id]
 			if !isContinued {
@@ -84,11 +110,24 @@ func traceLaterRows(active *Plan, earlierPlans iter.Seq[*Plan]) map[region.Insta
 			if !isSeen[id] && present != noInstance && !active.IsDeclared(id) && active.HasSameInstance(earlier, id) {
 				laterRows[id] = present
 			}
-			isSeen[id] = true
+			if !isSeen[id] {
+				isSeen[id], isTraced[id] = true, isContinued || !hasRestoredRow[earlier.Instances[id].Service]
+			}
 		}
 		next = earlier
 	}
-	return laterRows
+	return laterRows, isTraced
+}
+
+// findPresentRow returns the row of the instance that had id last. It returns noInstance if that was removed there, or is unknown.
+func (p *Plan) findPresentRow(id region.InstanceID) region.InstanceID {
+	if p.IsDeclared(id) {
+		return id
+	}
+	if laterRow, exists := p.laterRows[id]; exists && !p.isSuperseded(id) {
+		return laterRow
+	}
+	return noInstance
 }
 
 // isSuperseded reports whether a duplicate of a removed row was declared after it.
@@ -117,12 +156,26 @@ func (p *Plan) listRemovedDuplicates(placement Instance) []region.InstanceID {
 	return slices.DeleteFunc(p.listDuplicates(placement), p.IsDeclared)
 }
 
-// precedesLaterDuplicate reports whether the reuse of a row that its instance has left would give its outdated
-// directory to a duplicate.
+// precedesLaterDuplicate reports whether the reuse of a row would give its directory to a higher duplicate, although
+// the plan records who left one of the two.
 func (s *Successor) precedesLaterDuplicate(id region.InstanceID) bool {
 	_, hasLaterRow := s.active.laterRows[id]
 	row := s.active.Instances[id]
-	return hasLaterRow && !s.active.IsRevoked(row.Machine) && slices.Max(s.active.listRemovedDuplicates(row)) > id
+	return !s.active.IsRevoked(row.Machine) && slices.ContainsFunc(s.active.listRemovedDuplicates(row), func(other region.InstanceID) bool {
+		return other > id && (hasLaterRow || s.active.findPresentRow(other) != noInstance)
+	})
+}
+
+// listPreferredDuplicates returns the higher duplicates of a row that a manifest would match before it, as after a move to its
+// placement. Without its row, such an instance would be declared again in the directory of id.
+func (s *Successor) listPreferredDuplicates(id region.InstanceID) []region.InstanceID {
+	row := s.active.Instances[id]
+	if service := &s.next.Services[row.Service]; service.Admission == Removed || !service.mayHaveData() || s.next.Machines[row.Machine].IsRemoved {
+		return nil
+	}
+	return slices.DeleteFunc(s.active.listRemovedDuplicates(row), func(other region.InstanceID) bool {
+		return other <= id || s.getPreference(other) >= s.getPreference(id)
+	})
 }
 
 // guardsDirectory reports whether a row has the data of a declared instance that has moved to another machine. Without the row,
@@ -149,6 +202,7 @@ func (s *Successor) findFormerRow(placement Placement, isTaken map[region.Instan
 }
 
 func (p *Plan) decodeLaterRows(message *lumenpb.EncodedPlan) (err error) {
+	p.hasLaterRows, p.hasUntracedRows = message.GetHasLaterRows(), message.GetHasUntracedRows()
 	p.laterRows, err = p.decodeRowPairs("former rows", message.GetFormerRows(), message.GetLaterRows())
 	return err
 }

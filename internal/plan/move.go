@@ -58,11 +58,19 @@ func (s *Successor) MoveAll(placements []Placement) {
 		service.Instances[moved.Index], isTaken[destination] = destination, true
 	}
 	allocator := s.newRowAllocator(duplicates...)
+	orphanRows := map[Instance]map[region.InstanceID]region.InstanceID{} // by placement and user
 	for _, placement := range placements {
 		moved := s.active.Instances[placement.ID]
 		destination := &p.Services[moved.Service].Instances[moved.Index]
-		if *destination == noInstance {
-			*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
+		if row := s.active.buildMovedRow(placement); *destination == noInstance {
+			if orphanRows[row] == nil {
+				orphanRows[row] = allocator.restoreOrphanRows(row)
+			}
+			var hasDirectory bool
+			if *destination, hasDirectory = orphanRows[row][placement.ID]; !hasDirectory {
+				*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
+				s.movesToNewRows = append(s.movesToNewRows, Move{placement.ID, *destination})
+			}
 		}
 		if origin := origins[placement.ID]; origin != *destination {
 			p.Moves = append(p.Moves, Move{origin, *destination})

@@ -1,23 +1,117 @@
 package plan_test
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
-func TestKnownMoveGetsTheDirectoryOfARemovedSibling(t *testing.T) {
-	h := planHistory{t: t, reclaimsRows: true}
-	getDirectory := func(index int) string {
-		return nameDirectories(h.getActive())[h.getActive().Services[0].Instances[index]]
+// expectUncertainNames checks the directories that the last change leaves to the agents.
+func (h *planHistory) expectUncertainNames(expected ...string) {
+	h.t.Helper()
+	var actual []string
+	for _, move := range h.lastSuccessor.ListUncertainMoves() {
+		actual = append(actual, move.UncertainNames...)
 	}
-	h.applyManifests("m1:5 m2:5")
-	siblingDirectory := getDirectory(1)
-	h.applyManifests("m1:5", "m1:5 m3:5")
+	if !slices.Equal(actual, expected) {
+		h.t.Errorf("version %d has the uncertain directories %v, expected %v", len(h.versions), actual, expected)
+	}
+}
+
+func (h *planHistory) expectNoRows(machine region.MachineID) {
+	h.t.Helper()
+	if rows := h.getActive().ListHostedInstances(machine); len(rows) > 0 {
+		h.t.Fatalf("m%d has the rows %v, expected none", machine, rows)
+	}
+}
+
+func TestMoveSkipsTheDirectoryOfASiblingWhoseRowWasReused(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m2:5", "m1:5", "m1:5 m3:5")
+	h.expectNoRows(2)
 	h.moveInstance(0, "m2:5")
-	testsupport.ExpectKnownIssue(t, getDirectory(0) == siblingDirectory, "db/0 gets the directory of the removed db/1, whose row was reused")
+	h.expectDirectories("m2-5-1 m3-5-0")
+	h.expectUncertainNames()
+	h.applyManifests("m2:5 m3:5", "m3:5", "m3:5 m3:6 m3:7", "m3:5 m3:6 m3:7 m3:8", "m2:5")
+	h.expectDirectories("m2-5-1")
+}
+
+func TestOrphanDirectoryReturnsOnlyToItsInstance(t *testing.T) {
+	for index, expected := range []string{"m1-5-0 m3-5-0", "m2-5-0 m1-5-1"} {
+		h := planHistory{t: t, reclaimsRows: true}
+		h.applyManifests("m1:5", "m2:5", "m2:5 m3:5")
+		h.expectNoRows(1)
+		h.moveInstance(index, "m1:5")
+		h.expectDirectories(expected)
+		h.expectUncertainNames()
+	}
+}
+
+func TestMoveAfterARollbackReturnsToItsDirectory(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m2:5")
+	h.moveInstance(0, "m3:5")
+	h.applyManifests("m3:5 m2:5")
+	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[0]) })
+	h.moveInstance(0, "m3:5")
+	h.expectDirectories("m3-5-0 m2-5-0")
+}
+
+func TestMoveToAnExpiredOrphanDirectoryIsUncertain(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m2:5", "m1:5")
+	for step := range 140 {
+		h.applyManifests(fmt.Sprintf("m1:5 m%d:%d", step%2*3, 10+step), "m1:5")
+	}
+	h.moveInstance(0, "m2:5")
+	h.expectUncertainNames("db-5-0")
+}
+
+// Each instance has one index. A rollback returns to a version that declares the same instances.
+func TestMovesKeepEachDirectoryWithOneInstance(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		h, placements := planHistory{t: t, reclaimsRows: true, skipsEncoding: true}, []string{"m0:5", "m1:5"}
+		h.applyManifests(strings.Join(placements, " "))
+		identities, firstVersion := []int{0, 1}, 0
+		users, directories := map[string]int{}, map[string]string{} // by directory; by identity and placement
+		for step := range 25 {
+			active, free := h.getActive(), []string{"m0:5", "m1:5", "m2:5", "m3:5"}
+			for index, id := range active.Services[0].Instances {
+				placements[index] = fmt.Sprintf("m%d:5", active.Instances[id].Machine)
+				free = slices.DeleteFunc(free, func(placement string) bool { return placement == placements[index] })
+				name, key := nameDirectories(active)[id], fmt.Sprint(identities[index], placements[index])
+				if user, exists := users[name]; exists && user != identities[index] || cmp.Or(directories[key], name) != name {
+					r.Fatalf("instance %d gets %s; it had %q, and the users are %v", identities[index], name, directories[key], users)
+				}
+				users[name], directories[key] = identities[index], name
+			}
+			index, destination := rapid.IntRange(0, len(placements)-1).Draw(r, "index"), rapid.SampledFrom(free).Draw(r, "destination")
+			switch kind := rapid.SampledFrom([]string{"move", "move", "rollback", "resize"}).Draw(r, "kind"); {
+			case kind == "move":
+				h.moveInstance(index, destination)
+				placements[index] = destination
+			case kind == "rollback":
+				version := rapid.IntRange(firstVersion, len(h.versions)-1).Draw(r, "version")
+				h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[version]) })
+				continue
+			case len(placements) == 2:
+				placements, identities, firstVersion = slices.Delete(placements, index, index+1), slices.Delete(identities, index, index+1), len(h.versions)
+			default: // a manifest adds the instance at an unused port, so that it does not declare a former one again
+				origin := free[(slices.Index(free, destination)+1)%len(free)]
+				h.applyManifests(fmt.Sprint(placements[0], " ", origin, step))
+				h.moveInstance(1, destination)
+				placements, identities, firstVersion = append(placements, destination), append(identities, step+2), len(h.versions)
+			}
+			h.applyManifests(strings.Join(placements, " "))
+		}
+	})
 }
 
 func TestMoveToAFreshMachineGetsDirectoryZero(t *testing.T) {
@@ -47,10 +141,10 @@ func TestRollbackRestoresTheNumberOfADirectory(t *testing.T) {
 	h := planHistory{t: t, reclaimsRows: true}
 	h.applyManifests("m1:5 m2:5", "m1:5")
 	h.moveInstance(0, "m2:5")
-	h.applyManifests("m2:5", "m3:5", "m3:5 m3:6 m3:7", "m3:5 m3:6 m3:7 m3:8")
-	if rows := h.getActive().ListHostedInstances(region.MachineID(2)); len(rows) > 0 {
-		t.Fatalf("m2 has the rows %v, expected none", rows)
-	}
+	h.applyManifests("m2:5", "m3:5")
+	plan.ClearRowPairs(h.getActive()) // they would keep the rows of m2
+	h.applyManifests("m3:5 m3:6 m3:7", "m3:5 m3:6 m3:7 m3:8")
+	h.expectNoRows(2)
 	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[3]) })
 	h.expectDirectories("m2-5-1")
 }
@@ -73,10 +167,19 @@ func TestRowOfAnEarlierReleaseOutlastsTheRetainedVersions(t *testing.T) {
 	h.expectDirectories("m1-5-0 m2-5-0 m0-5-0")
 }
 
-// This is an expected failure: the data of db/0 is in m1-5-0, but no version that is retained at the upgrade shows that.
-func TestKnownEmptyDirectoryAfterAnUnrecordedMove(t *testing.T) {
+// The data of db/0 is in m1-5-0, but no version that is retained at the upgrade shows that.
+func TestMoveToAnUntracedRowIsUncertain(t *testing.T) {
 	h := newUpgradedHistory(t)
 	h.versions = []*plan.Plan{h.getActive()}
-	h.moveInstance(0, "m1:5")
-	h.expectDirectories("m1-5-1 m2-5-0")
+	h.applyManifests("m2:5 m3:5")
+	h.moveInstance(1, "m1:5")
+	h.expectUncertainNames("db-5-0")
+}
+
+func TestMoveToARowThatAnEarlierReleaseReusedIsUncertain(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m2:5", "m1:5", "m1:5 m3:5")
+	plan.ClearLaterRows(h.getActive())
+	h.moveInstance(0, "m2:5")
+	h.expectUncertainNames("db-5-0")
 }

@@ -38,6 +38,8 @@ type Plan struct {
 	RefusalEdges []Edge
 	// UnusedEdges are the declared edges that no other list holds.
 	UnusedEdges []Edge
+	// removedEdges are the former edges from removed services that may still run.
+	removedEdges []Edge
 	// Moves are the placements that differ from the manifest.
 	Moves []Move
 	// directoryOwners holds the exceptions of GetDirectoryOwner.
@@ -45,6 +47,10 @@ type Plan struct {
 	// laterRows has, by removed row, the row to which its instance has since moved, or a duplicate that was declared after it.
 	laterRows    map[region.InstanceID]region.InstanceID
 	hasLaterRows bool // false if an earlier release built the plan
+	// hasUntracedRows is set if laterRows may lack a row that an instance left under an earlier release.
+	hasUntracedRows bool
+	// orphanDirectories are those of the most recently reused rows, oldest first. An agent's plan has none.
+	orphanDirectories []dataDirectory
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
 	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant
@@ -134,7 +140,7 @@ type Edge struct {
 type Admission uint8
 
 // A refused service is on a cycle of hard edges. A blocked one has a hard path to a refused one.
-// A removed one is no longer declared, and has no edges.
+// A removed one is no longer declared, and its edges order only stops.
 const (
 	Admitted Admission = iota
 	Refused

@@ -183,6 +183,7 @@ func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	}
 	for id := range s.active.laterRows {
 		isFree[id] = isFree[id] && !s.guardsDirectory(id)
+		keepRows(s.listPreferredDuplicates(id)...)
 	}
 	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other permanently.
 	var owners []region.InstanceID

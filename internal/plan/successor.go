@@ -23,6 +23,7 @@ type Successor struct {
 	hasProcess           func(region.InstanceID) bool            // takes a row of active
 	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
 	ambiguousPortChanges []Move
+	movesToNewRows       []Move
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
@@ -31,7 +32,7 @@ func NewSuccessor(active *Plan, nonce uint64) *Successor {
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
 		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter, BaseGeneration: active.BaseGeneration,
-		HandoverAfter: active.HandoverAfter, hasLaterRows: true,
+		HandoverAfter: active.HandoverAfter, hasLaterRows: true, hasUntracedRows: active.hasUntracedRows,
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
@@ -86,7 +87,8 @@ func (s *Successor) Build() (*Plan, error) {
 		return nil, err
 	}
 	s.assignDirectories()
-	s.assignLaterRows()
+	s.assignOrphanDirectories(s.assignLaterRows())
+	s.assignRemovedEdges()
 	s.assignFirstIssueIndexes()
 	return p, nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +15,10 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/network/agentclient"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/plan"
@@ -104,6 +107,9 @@ func (p *planChanger) startPlanChange(request *client.PlanChange, attribution le
 
 func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
 	change, err := p.preparePlanChange(request, attribution)
+	if err == nil {
+		err = p.checkUncertainMoves(change)
+	}
 	if err == nil && request.Sync != nil && !request.DryRun {
 		err = p.syncs.admitSyncChange(request.Sync, change)
 	}
@@ -115,6 +121,15 @@ func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.
 		return nil, convertPlanError(err)
 	}
 	return &change.Result, nil
+}
+
+func (p *planChanger) checkUncertainMoves(change *planchange.Change) error {
+	const timeout = 30 * time.Second // of all queries together
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return change.CheckUncertainMoves(func(machine region.MachineID, directoryNames []string) ([]string, error) {
+		return p.newAgentClient().ListUsedDirectories(ctx, agentclient.Locate(change.Next, machine), directoryNames)
+	})
 }
 
 func convertPlanError(err error) *client.Error {

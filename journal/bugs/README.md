@@ -274,3 +274,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A daemon without a marker or a record ran twice](earlier-1.8-erased-marker.md)
 - [An external unit that no command named stopped before its dependents](reading-unnamed-external-unit.md)
 - [A slow execve completed while the agent was paused and its state holder was dead](reading-execve-outlasts-pause-without-holder.md)
+- [A move started in the directory of a reused row](plans-74-move-into-directory-of-reused-row.md)
+- [A move after a rollback started in an empty directory](plans-73-move-after-rollback.md)
+- [A stop did not wait for a removed service](plans-33-removed-service-in-stop-order.md)

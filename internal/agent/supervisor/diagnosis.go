@@ -21,6 +21,8 @@ type Inspector interface {
 	// CheckLaunches returns, by instance, what would make a launch, an exec probe or a stop_command
 	// fail now. It starts nothing, and its errors quote no command.
 	CheckLaunches() map[region.InstanceID]error
+	// IsDirectoryUsed reports whether an instance may have left data in instances/directoryName.
+	IsDirectoryUsed(directoryName string) bool
 }
 
 // Diagnosis outlasts an attempt, since a crash loop is in its next attempt when the operator asks.
@@ -90,3 +92,6 @@ func (EmulationInspector) ReadLog(region.InstanceID, client.LogQuery) (client.Lo
 
 // CheckLaunches implements Inspector.
 func (EmulationInspector) CheckLaunches() map[region.InstanceID]error { return nil }
+
+// IsDirectoryUsed implements Inspector.
+func (EmulationInspector) IsDirectoryUsed(string) bool { return false }

@@ -1,11 +1,14 @@
 package planchange
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 )
 
@@ -27,6 +30,31 @@ func TestChoiceBetweenTwoUsedDirectoriesIsRefused(t *testing.T) {
 	next := l.changePlan(client.PlanChange{Manifest: editManifest(t)}).Next
 	if actual := next.GetDirectoryOwner(next.Services[0].Instances[0]); actual != owner {
 		t.Errorf("db/0 has the directory of row %d, expected %d", actual, owner)
+	}
+}
+
+func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m1]}, {name: job, machines: [m1]}")})
+	l.Active.Plan.Services[2].ReclaimedCount++ // as after a reuse by an earlier release
+	for _, test := range []struct {
+		usedNames []string
+		failure   error
+		isChecked bool
+		expected  string
+	}{
+		{expected: "<nil>"},
+		{usedNames: []string{"job-0-0"}, expected: "job/0 on m2 gets job-0-0, and an instance has left data in job-0-0"},
+		{failure: io.EOF, expected: "down or too old to check job-0-0 (EOF)"},
+		{failure: io.EOF, isChecked: true, expected: "<nil>"},
+	} {
+		change, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2", DirectoriesChecked: test.isChecked}}, 1)
+		if err == nil {
+			err = change.CheckUncertainMoves(func(region.MachineID, []string) ([]string, error) { return test.usedNames, test.failure })
+		}
+		if !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("CheckUncertainMoves() = %v, expected %q", err, test.expected)
+		}
 	}
 }
 

@@ -54,6 +54,8 @@ type Change struct {
 	Bundle []byte // the encoded plan.Bundle that the ledger stages
 	// Activation lacks only the attribution of its event.
 	Activation ledger.PlanActivation
+
+	uncertainMoves []plan.UncertainMove
 }
 
 // Prepare builds and checks the plan that request asks for. nonce must be random.
@@ -103,6 +105,9 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 		b.event.Detail = fmt.Sprintf("plan version %d: %s", change.Result.Version, b.event.Detail)
 		change.Next, change.Bundle = next, bundle
 		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved, HoldsTakeovers: true}
+		if request.Move != nil && !request.Move.DirectoriesChecked {
+			change.uncertainMoves = b.successor.ListUncertainMoves()
+		}
 	}
 	return change, nil
 }

@@ -1,0 +1,16 @@
+package agentclient
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// ListUsedDirectories returns those of directoryNames in which an instance on the machine of target has left data.
+func (c Client) ListUsedDirectories(ctx context.Context, target Target, directoryNames []string) (usedNames []string, err error) {
+	body, err := json.Marshal(directoryNames)
+	if err == nil {
+		err = c.Call(ctx, target, http.MethodPost, "/v1/used-directories", body, &usedNames)
+	}
+	return usedNames, err
+}
