@@ -277,3 +277,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A move started in the directory of a reused row](plans-74-move-into-directory-of-reused-row.md)
 - [A move after a rollback started in an empty directory](plans-73-move-after-rollback.md)
 - [A stop did not wait for a removed service](plans-33-removed-service-in-stop-order.md)
+- [A newly provisioned machine trusted a plan that contradicted the lost ones](reading-provisioned-after-lost-plans.md)

@@ -5,4 +5,4 @@
 - **Cause:** Only the orders of declared instances caused the pause.
 - **Fix:** So do those of machines, replacements and removed rows, and those that return if a silent machine has kept its power.
 - **Cost:** More recoveries need `lumen resume`.
-- **Test:** `TestRecoveryPausesForDormantStops`; script `repair/91`.
+- **Test:** `TestRecoveryPausesForDormantStops`, `TestRecoveryPausesForAStopThatReturnsWithASilentMachine`; script `repair/91`.

@@ -5,4 +5,4 @@
 - **Cause:** The new plans assigned the instance IDs otherwise. An agent whose plan file had been replaced registered its processes under their former IDs.
 - **Fix:** The agent compares the saved service and port of each adopted grant with its plan, and does not register if they differ. Every fetch of a later plan checks its descent.
 - **Cost:** That machine needs a reboot. A process whose state files and state holder are both lost cannot be checked.
-- **Test:** `TestAdoptedGrantMustMatchThePlan`, `TestOpenKeepsTheSavedSpecOfARunningGrant`; script `repair/92`.
+- **Test:** `TestAdoptedGrantMustMatchThePlan`, `TestOpenKeepsTheSavedSpecOfARunningGrant`, `TestReplacedPlanMustDescendFromTheEarlierOne`; script `repair/92`.

@@ -42,6 +42,11 @@ def check_directory(cluster, is_plan_lost):
         machine = cluster.machines["m1"]  # docs/ledger-repair.md, "Lost plan versions"
         machine.cut_power()
         provision_directory(cluster, machine)
+        provision_seconds = read_clock()
+        reboot_machine(machine)
+        wait_until(lambda: list_directories(cluster, provision_seconds) or expected_directory in cluster.run_lumen("explain", "db/0").stdout, 60, "db is launched")
+        require(not list_directories(cluster, provision_seconds), "the newly provisioned machine started db in the directory of the retired instance")
+        machine.cut_power()
         instances_directory = machine.directory / "instances/instances"
         (instances_directory / "db-5000-0").rename(cluster.directory / "retired")
         expected_directory = (instances_directory / expected_directory).rename(instances_directory / "db-5000-0").name

@@ -105,6 +105,9 @@ func (s *Supervisor) restoreAttempts(marked map[marker][]int, greeting holderGre
 				}
 				return nil, err
 			}
+			if state.spec == nil {
+				state.spec = a.readFormerIdentity()
+			}
 			if state.spec != nil && (a.record.Phase.IsOpen() || a.record.Phase == region.PhaseCompleted) {
 				s.adoptedSpecs[a.grant] = *state.spec
 			}

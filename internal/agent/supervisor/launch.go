@@ -158,7 +158,7 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 
 func (a *attempt) buildMainCommand(variables map[string]string, notePath func(field, path string)) (command, error) {
 	notePath("data directory", a.paths.dataDirectory)
-	if err := a.prepareDataDirectory(); err != nil {
+	if err := a.claimDataDirectory(); err != nil {
 		return command{}, err
 	}
 	mainCommand, err := a.buildCommand(a.spec.Command, variables, notePath)

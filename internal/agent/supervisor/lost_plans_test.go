@@ -1,0 +1,48 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
+	former, present := newShellSpec(readyDaemonScript), newShellSpec(readyDaemonScript)
+	former.Port, present.Port = 5000, 5001
+	m := launchOne(t, present)
+	m.waitForLastPhase(firstGrant, region.PhaseRunning)
+	m.Stop(firstGrant)
+	waitUntil(t, "the exit", func() bool { phases := m.getPhases(firstGrant); return !phases[len(phases)-1].IsOpen() })
+
+	former.IsRemoved, present.InheritsDirectory = true, true
+	m.settings.Specs = map[region.InstanceID]Spec{0: former, 1: present}
+	m.reopen()
+	grant := region.Grant{Instance: 1, Generation: region.Epoch(1).GetBaseGeneration() + 1}
+	m.Launch(grant)
+	waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
+	if actual, expected := fmt.Sprint(m.GetDiagnosis(1)), "had the data directory db-5001-0, but the plan gives it db-5000-0"; !strings.Contains(actual, expected) {
+		t.Fatalf("GetDiagnosis() = %s, expected %q", actual, expected)
+	}
+
+	requireSuccess(t, os.Rename(filepath.Join(m.getInstancesDirectory(), "db-5001-0"), filepath.Join(m.getInstancesDirectory(), "db-5000-0")))
+	grant.Generation++
+	m.Launch(grant)
+	m.waitForLastPhase(grant, region.PhaseRunning)
+}
+
+func TestOpenIdentifiesAProcessOfAnEarlierEpochWithoutSavedState(t *testing.T) {
+	launched := newShellSpec(readyDaemonScript)
+	m, other := launchOne(t, launched), launched
+	m.expectPhases(region.PhaseRunning)
+	m.loseSavedState()
+	other.ServiceName = "other"
+	m.settings.Specs, m.settings.BaseGeneration = map[region.InstanceID]Spec{firstGrant.Instance: other}, region.Epoch(1).GetBaseGeneration()+1
+	m.reopen()
+	if saved := m.GetAdoptedSpecs()[firstGrant]; !saved.IsSameInstance(launched) {
+		t.Errorf("GetAdoptedSpecs() = %v, expected service %q", m.GetAdoptedSpecs(), launched.ServiceName)
+	}
+}

@@ -1,0 +1,22 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRecoveryPausesForAStopThatReturnsWithASilentMachine(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitControl(ActionStop, "app/0")
+	l.suspendMachines(time.Minute, 0, 1, 2, 3, 4)
+	l.rebootMachines(0, 1, 2)
+	if l.HasPauseOrStop() {
+		t.Fatal("the outage has not ended the stop of app/0")
+	}
+	if !l.buildRecoverySnapshot(l.State).BeginsPaused() {
+		t.Error("BeginsPaused() = false while m4 is silent")
+	}
+	if l.rebootMachines(3); l.buildRecoverySnapshot(l.State).BeginsPaused() {
+		t.Error("BeginsPaused() = true after the reboot of m4")
+	}
+}
