@@ -180,15 +180,19 @@ func TestStopFollowsTheEdgesOfRemovedServices(t *testing.T) {
 	const database = "{name: db, machines: [m1]}"
 	l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+database+
 		", {name: api, machines: [m2], depends_on: [db]}, {name: web, machines: [m2], depends_on: [api]}]")
+	exits := map[string]Report{}
 	for _, name := range []string{"db/0", "api/0", "web/0"} {
 		l.startInstance(name)
+		exits[name] = l.buildReport(name, region.PhaseExited)
 	}
 	l.applyServices(database)
 	l.applyServices(database + ", {name: cache, machines: [m1]}")
 	l.submitControl(ActionStop, "region")
 	for _, name := range []string{"web/0", "api/0", "db/0"} {
 		l.expectStops(name)
-		l.reportPhase(name, region.PhaseExited)
+		exit := exits[name]
+		exit.Sequence = l.machines[exit.Machine].Sequence + 1
+		l.applyBatch(Batch{Reports: []Report{exit}})
 	}
 }
 

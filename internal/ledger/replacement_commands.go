@@ -69,10 +69,15 @@ func (s *State) recordCreations(created []plan.Replacement) {
 	})
 }
 
-// CanRetire reports whether a replacement exists, no process of it can, and no stop order holds it.
+// CanRetire reports whether a replacement exists, no process of it can, and no stop order holds it. That order
+// ends with the one of a removed original, as at a move.
 func (s *State) CanRetire(id region.InstanceID) bool {
 	record, exists := s.replacements[id]
-	return exists && !record.Phase.IsOpen() && !record.IsHeld() && (!s.machines[record.machine].IsFenced || s.plan.Machines[record.machine].IsRevoked)
+	if !exists || record.Phase.IsOpen() {
+		return false
+	}
+	isOrderObsolete := s.HasRules(Version3) && s.plan.Instances[id.Original()].IsRemoved && !s.instances[id.Original()].IsHeld()
+	return (!record.IsHeld() || isOrderObsolete) && (!s.machines[record.machine].IsFenced || s.plan.Machines[record.machine].IsRevoked)
 }
 
 // MayReplace reports whether the manifest and the state of a declared instance permit a replacement to start for it.

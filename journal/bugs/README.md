@@ -278,3 +278,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A move after a rollback started in an empty directory](plans-73-move-after-rollback.md)
 - [A stop did not wait for a removed service](plans-33-removed-service-in-stop-order.md)
 - [A newly provisioned machine trusted a plan that contradicted the lost ones](reading-provisioned-after-lost-plans.md)
+- [A move left a dependent without its local dependency](plans-60-move-removes-local-dependency.md)
+- [A stopped replacement kept its spare slot after a move](plans-61-move-leaves-held-replacement.md)

@@ -93,6 +93,34 @@ func checkKeptMoves(next *plan.Plan, request *client.PlanChange) error {
 	return nil
 }
 
+// checkLocalDependents fails if a move takes a hard dependency with machine scope from an instance that stays. That edge would hold trivially.
+func checkLocalDependents(active, next *plan.Plan, request *client.PlanChange) error {
+	var moves []plan.Move
+	advice := "move that first, or apply a manifest that places both"
+	if request.Move != nil {
+		moves = plan.ListRelocations(active, next)
+	} else if request.Manifest != nil {
+		moves, advice = next.Moves, "declare both on one machine, move it back, or pass --revert-moves"
+	}
+	for _, move := range moves {
+		origin := next.Instances[move.Origin]
+		if len(next.ListLocalInstances(origin.Machine, origin.Service)) > 0 {
+			continue
+		}
+		for _, edgeID := range next.Services[origin.Service].Dependents {
+			edge := next.Edges[edgeID]
+			if !edge.MachineScope || edge.Soft {
+				continue
+			}
+			if dependents := next.ListLocalInstances(origin.Machine, edge.From); len(dependents) > 0 {
+				return fmt.Errorf("lumen move puts %s, and %s needs an instance of %s on %s; %s", formatMove(next, move),
+					next.FormatInstance(dependents[0]), next.Services[origin.Service].Name, next.Machines[origin.Machine].Name, advice)
+			}
+		}
+	}
+	return nil
+}
+
 // formatLocation returns MACHINE, or MACHINE:PORT.
 func formatLocation(compiled *plan.Plan, id region.InstanceID) string {
 	placement := compiled.Instances[id]

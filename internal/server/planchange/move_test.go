@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -52,5 +53,36 @@ func TestStopRemovedStopsTheReplacementOfAnEarlierRemoval(t *testing.T) {
 	}
 	if l.changePlan(request); !l.State.GetInstance(id).IsStopping() {
 		t.Errorf("the replacement is %+v, expected a stop order", l.State.GetInstance(id))
+	}
+}
+
+func TestMoveLeavesNoDependentWithoutItsLocalDependency(t *testing.T) {
+	const disks, store = ", {name: disks, machines: [m1]}", ", {name: store, machines: [m1], depends_on: [{service: disks, scope: machine}]}"
+	const expected = "store/0 needs an instance of disks on m1"
+	l, move := newTestLeader(t), client.PlanChange{Move: &client.Move{Instance: "disks/0", Machine: "m2"}}
+	withStore := client.PlanChange{Manifest: compileManifest(t, firstServices+disks+store, "first")}
+	l.changePlan(withStore)
+	l.expectRefusal(move, expected)
+	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "disks/0", Machine: "m1", Port: 90}})
+	l.changePlan(client.PlanChange{Manifest: compileManifest(t, firstServices+disks, "first"), AllowRemoval: true})
+	l.changePlan(move)
+	l.expectRefusal(withStore, expected)
+}
+
+func TestStoppedReplacementIsRetiredAfterTheMoveOfItsOriginal(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: compileManifest(t, firstServices+", {name: job, replace: always, machines: [m1]}", "first")})
+	id := region.NewReplacementID(regiontest.FindInstance(l.State.Plan(), "job/0"), 1)
+	inventory := []region.InstanceState{{Grant: region.Grant{Instance: id, Generation: 2}, Phase: region.PhaseRunning}}
+	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 1, Previous: 1, BootID: "boot", Nonce: 2, Inventory: inventory}}})
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionStop, Target: target.Target{Kind: target.Service, ID: 2}}}})
+	exit := []region.InstanceState{{Grant: inventory[0].Grant, Phase: region.PhaseExited}}
+	l.applyBatch(ledger.Batch{Reports: []ledger.Report{{Machine: 1, Registration: l.State.GetMachine(1).Registration, Sequence: 1, Instances: exit}}})
+	if l.State.CanRetire(id) {
+		t.Fatal("CanRetire() = true under the stop of its service")
+	}
+	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2"}})
+	if !l.State.CanRetire(id) {
+		t.Errorf("CanRetire() = false after the move; the replacement is %+v", l.State.GetInstance(id))
 	}
 }

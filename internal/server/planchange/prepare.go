@@ -178,7 +178,8 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		return nil, Refuse("hard cycles refuse %s; resolve them, or pass --allow-refused", formatNames(refused))
 	}
 	schedulerStopsGated := request.Sync != nil && b.State.IsStandby()
-	if err := cmp.Or(checkKeptMoves(next, request), b.State.CheckSuccessor(next), b.checkDirectories(next, request), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
+	if err := cmp.Or(checkKeptMoves(next, request), checkLocalDependents(b.Active.Plan, next, request), b.State.CheckSuccessor(next),
+		b.checkDirectories(next, request), b.State.CheckTakeovers(next, request.StopRemoved, schedulerStopsGated)); err != nil {
 		return nil, Refusal{err}
 	}
 	if request.Sync != nil { // JudgeSyncChange checks its removals
