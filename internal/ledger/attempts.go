@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // StableReadiness is how long an instance must be ready before its attempt has succeeded. An exit
@@ -71,7 +72,7 @@ func (s *State) resetFailures(id region.InstanceID) {
 func (s *State) applyRestartRequest(id region.InstanceID) {
 	placement, phase := s.GetPlacement(id), s.GetInstance(id).Phase
 	canRestart := !s.isStandby && !s.isPaused && !placement.IsRemoved && !s.GetInstance(id).IsHeld() &&
-		s.machines[placement.Machine].Owner == OwnerLumen
+		s.machines[placement.Machine].Owner == OwnerLumen && (s.plan.Services[placement.Service].Admission == plan.Admitted || !s.HasRules(Version3))
 	// An agent that ended before its report of the readiness had committed leaves the record in PhaseStarting.
 	isUnready := phase.IsUnready() || phase == region.PhaseStarting && s.HasRules(Version3)
 	if canRestart && isUnready && s.services[placement.Service].Stopping == 0 {

@@ -83,3 +83,13 @@ func TestUnreadyTimeoutRestartsAnInstanceWhoseReadinessWasNotRecorded(t *testing
 	l.reportPhase("db/0", region.PhaseUnreadyTimedOut)
 	l.expectStops("db/0")
 }
+
+func TestUnreadyTimeoutStopsNoInstanceOfARefusedService(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1]}]`)
+	l.startInstance("a/0")
+	l.applyServices("{name: a, machines: [m1], depends_on: [b]}, {name: b, machines: [m1], depends_on: [a]}")
+	l.reportPhase("a/0", region.PhaseUnready)
+	if l.reportPhase("a/0", region.PhaseUnreadyTimedOut); l.getRecord("a/0").IsStopping() {
+		t.Error("a/0 is stopping, although it cannot be granted again")
+	}
+}

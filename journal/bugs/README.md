@@ -280,3 +280,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A newly provisioned machine trusted a plan that contradicted the lost ones](reading-provisioned-after-lost-plans.md)
 - [A move left a dependent without its local dependency](plans-60-move-removes-local-dependency.md)
 - [A stopped replacement kept its spare slot after a move](plans-61-move-leaves-held-replacement.md)
+- [`unready_timeout` ended an instance that could not start again](plans-62-unready-timeout-of-refused-service.md)
+- [The SRV target of a replacement on a removed machine did not resolve](plans-63-replacement-on-removed-machine.md)

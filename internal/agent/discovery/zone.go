@@ -1,11 +1,13 @@
 package discovery
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -22,7 +24,7 @@ type zone struct {
 	plan *plan.Plan
 	// getTargets returns the name of each machine, by region.MachineID.
 	getTargets func() []string
-	// getSortedMachines returns the declared machines in the order of their targets.
+	// getSortedMachines returns the machines that resolve, in the order of their targets.
 	getSortedMachines func() []region.MachineID
 	// getAncestors returns the names with a declared name below them. They exist, because NXDOMAIN
 	// would deny the whole subtree.
@@ -66,10 +68,25 @@ func (z *zone) listTargets() []string {
 	return targets
 }
 
+// sortMachines includes a removed machine that may host a listed replacement, unless a declared one has its address.
 func (z *zone) sortMachines() []region.MachineID {
+	mayHaveReplacements := slices.ContainsFunc(z.plan.Services, func(service plan.Service) bool {
+		return service.Replace != manifest.ReplaceNever || service.Type == manifest.TypeGated
+	})
+	isReserved := map[netip.Addr]bool{}
+	for id := range z.plan.Machines {
+		if machine := &z.plan.Machines[id]; mayHaveReplacements && machine.IsRemoved && !machine.IsRevoked {
+			isReserved[machine.Address] = true
+		}
+	}
+	for id := range z.plan.Machines {
+		if machine := &z.plan.Machines[id]; !machine.IsRemoved {
+			delete(isReserved, machine.Address)
+		}
+	}
 	targets, sorted := z.getTargets(), make([]region.MachineID, 0, len(z.plan.Machines))
 	for id := range region.MachineID(len(z.plan.Machines)) {
-		if !z.plan.Machines[id].IsRemoved {
+		if machine := &z.plan.Machines[id]; !machine.IsRemoved || !machine.IsRevoked && isReserved[machine.Address] {
 			sorted = append(sorted, id)
 		}
 	}
