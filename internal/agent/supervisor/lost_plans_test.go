@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
-func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
+// newMachineWithLostPlan runs db in db-5001-0, and returns its grant under a recovered plan that gives it db-5000-0.
+func newMachineWithLostPlan(t *testing.T) (*testMachine, region.Grant) {
 	former, present := newShellSpec(readyDaemonScript), newShellSpec(readyDaemonScript)
 	former.Port, present.Port = 5000, 5001
 	m := launchOne(t, present)
@@ -21,7 +23,11 @@ func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
 	former.IsRemoved, present.InheritsDirectory = true, true
 	m.settings.Specs = map[region.InstanceID]Spec{0: former, 1: present}
 	m.reopen()
-	grant := region.Grant{Instance: 1, Generation: region.Epoch(1).GetBaseGeneration() + 1}
+	return m, region.Grant{Instance: 1, Generation: region.Epoch(1).GetBaseGeneration() + 1}
+}
+
+func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
+	m, grant := newMachineWithLostPlan(t)
 	m.Launch(grant)
 	waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
 	if actual, expected := fmt.Sprint(m.GetDiagnosis(1)), "had the data directory db-5001-0, but the plan gives it db-5000-0"; !strings.Contains(actual, expected) {
@@ -45,4 +51,12 @@ func TestOpenIdentifiesAProcessOfAnEarlierEpochWithoutSavedState(t *testing.T) {
 	if saved := m.GetAdoptedSpecs()[firstGrant]; !saved.IsSameInstance(launched) {
 		t.Errorf("GetAdoptedSpecs() = %v, expected service %q", m.GetAdoptedSpecs(), launched.ServiceName)
 	}
+}
+
+func TestKnownLostDirectoryOfAnEarlierReleaseIsNotDetected(t *testing.T) {
+	m, grant := newMachineWithLostPlan(t)
+	requireSuccess(t, os.Remove(filepath.Join(m.getInstancesDirectory(), "db-5001-0", lastLaunchFile)))
+	m.Launch(grant)
+	waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
+	testsupport.ExpectKnownIssue(t, m.getPhases(grant)[0].IsOpen(), "db starts in db-5000-0, although an earlier release ran it in db-5001-0")
 }
