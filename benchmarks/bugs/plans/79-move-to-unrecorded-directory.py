@@ -35,7 +35,7 @@ def check_upgraded_cluster(cluster):
         machine.kill_agent()
         machine.start_agent()
     time.sleep(5)
-    require_refusal(cluster, "has left data in db-5000-0")
+    require_refusal(cluster, "there is data in db-5000-0")
     require_success(stop_and_move(cluster, "db/0", "m4"))
     wait_for_endpoints(cluster, "db", ["m4:5000", "m3:5000"])
     require_success(stop_and_move(cluster, "db/0", "m2", "--directories-checked"))

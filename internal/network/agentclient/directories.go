@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-// ListUsedDirectories returns those of directoryNames in which an instance on the machine of target has left data.
+// ListUsedDirectories returns those of directoryNames that have data on the machine of target.
 func (c Client) ListUsedDirectories(ctx context.Context, target Target, directoryNames []string) (usedNames []string, err error) {
 	body, err := json.Marshal(directoryNames)
 	if err == nil {

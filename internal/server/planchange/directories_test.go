@@ -44,7 +44,7 @@ func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
 		expected  string
 	}{
 		{expected: "<nil>"},
-		{usedNames: []string{"job-0-0"}, expected: "job/0 on m2 gets job-0-0, and an instance has left data in job-0-0"},
+		{usedNames: []string{"job-0-0"}, expected: "job/0 on m2 gets job-0-0, and there is data in job-0-0"},
 		{failure: io.EOF, expected: "down or too old to check job-0-0 (EOF)"},
 		{failure: io.EOF, isChecked: true, expected: "<nil>"},
 	} {

@@ -15,7 +15,7 @@ import (
 
 const maxConcurrentDirectoryQueries = 64
 
-// DirectoryQuery returns those of directoryNames in which an instance on machine has left data.
+// DirectoryQuery returns those of directoryNames that have data on machine.
 type DirectoryQuery func(machine region.MachineID, directoryNames []string) (usedNames []string, err error)
 
 // CheckUncertainMoves refuses a move whose data directory neither the plan nor the destination's agent shows to be right.
@@ -57,7 +57,7 @@ func (c *Change) listDirectoryProblems(machine region.MachineID, moves []plan.Un
 		if err != nil {
 			problems = append(problems, fmt.Sprintf("%s, and the agent is down or too old to check %s (%v)", subject, formatNames(move.UncertainNames), err))
 		} else if len(names) > 0 {
-			problems = append(problems, fmt.Sprintf("%s, and an instance has left data in %s", subject, formatNames(names)))
+			problems = append(problems, fmt.Sprintf("%s, and there is data in %s", subject, formatNames(names)))
 		}
 	}
 	return problems
