@@ -25,7 +25,7 @@ def build_service(name, kind):
         "daemon": {"command": ["sh", f"/root/{name}.sh"]},
         "external": {"stop_timeout": "2s"},
         "gated": {"type": "gated", "probe": {"exec": ["systemctl", "is-active", name]}, "stop_timeout": "2s"},
-        "script": {"type": "external", "port": 5000, "command": ["sh", "/root/control.sh", "start"], "stop_command": ["sh", "/root/control.sh", "stop"]},
+        "script": {"type": "external", "port": 5000, "probe": {"tcp": True}, "command": ["sh", "/root/control.sh", "start"], "stop_command": ["sh", "/root/control.sh", "stop"]},
         "container": {"type": "external", "probe": {"running": "1s"}, "stop_command": ["docker", "stop", name]},
     }[kind]
 
