@@ -32,6 +32,8 @@ const (
 type Error struct {
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
+	// AddressConflict is set if it is the reason for the refusal of a PlanChange.
+	AddressConflict *AddressConflict `json:"address_conflict,omitempty"`
 }
 
 // Error returns the message of the API.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"net/netip"
 )
 
 // The limits of a Drift: the length of SetAside, and that of each text.
@@ -62,6 +63,12 @@ type SyncChange struct {
 	RemovalWindowSeconds float64 `json:"removal_window_seconds"`
 	// IsSourceEmpty says that the scheduler lists no node or no workload. Any removal is then held.
 	IsSourceEmpty bool `json:"is_source_empty,omitempty"`
+}
+
+// AddressConflict says that a change gives machines the addresses of removed ones whose instances may still run.
+type AddressConflict struct {
+	// RemovedMachines has their names, by address.
+	RemovedMachines map[netip.Addr]string `json:"removed_machines"`
 }
 
 // SyncBase is the body of GET /v1/sync: what a sync needs to know before it builds a change.

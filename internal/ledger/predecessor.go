@@ -101,6 +101,16 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGate
 	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop), s.checkRenamedMachines(next))
 }
 
+// ReservedAddressError refuses a plan that gives a machine the address of a removed one whose instances may still run.
+type ReservedAddressError struct {
+	// RemovedMachines names each such machine, by address.
+	RemovedMachines map[netip.Addr]string
+	message         string
+}
+
+// Error describes the first conflict.
+func (e *ReservedAddressError) Error() string { return e.message }
+
 // checkRenamedMachines fails if next gives the address of a removed machine that may have a process to another (P3). They may be
 // one host, whose new agent would not recognize that process, and would start a second one in its data directory.
 func (s *State) checkRenamedMachines(next *plan.Plan) error {
@@ -111,17 +121,22 @@ func (s *State) checkRenamedMachines(next *plan.Plan) error {
 			newNames[machine.Address] = machine.Name
 		}
 	}
+	refusal := &ReservedAddressError{RemovedMachines: map[netip.Addr]string{}}
 	for id := range region.MachineID(len(s.plan.Machines)) {
 		former := &s.plan.Machines[id]
 		mayRun := func(instance region.InstanceID) bool { // no agent starts the process of a gated instance
 			return !s.IsGated(instance) && (s.machines[id].IsUnaccounted || s.mayHaveProcess(instance))
 		}
 		if name, isTaken := newNames[former.Address]; isTaken && next.Machines[id].IsRemoved && slices.ContainsFunc(s.ListHosted(id), mayRun) {
-			return fmt.Errorf("machine %s gets the address %s of removed machine %s, whose instances may still run; stop them first, or, if it is powered off, run lumen fence %[3]s",
-				name, former.Address, former.Name)
+			refusal.RemovedMachines[former.Address] = former.Name
+			refusal.message = cmp.Or(refusal.message, fmt.Sprintf("machine %s gets the address %s of removed machine %s, whose instances may still run; "+
+				"stop them first, or, if it is powered off, run lumen fence %[3]s", name, former.Address, former.Name))
 		}
 	}
-	return nil
+	if len(refusal.RemovedMachines) == 0 {
+		return nil
+	}
+	return refusal
 }
 
 // checkRelocatedTakeovers fails if next moves an instance that waits for a predecessor to a placement where it would not (P3).

@@ -21,6 +21,8 @@ type Import struct {
 	// Previous, if set, is what the active plan declares. An item that would fail the import is then set aside instead: it
 	// gets a note, and keeps what Previous has of it, if anything. Only its domains, machines and services are read.
 	Previous *Manifest
+	// ReservedAddresses names, by address, the removed machines whose instances may still run. No other machine gets such an address.
+	ReservedAddresses map[netip.Addr]string
 	// UnplacedCount is the number of instances that have no machine yet.
 	UnplacedCount int
 
@@ -39,8 +41,6 @@ type ImportedService struct {
 	// ReplicaCount is the number of instances on each machine of the operator's choice, all of which are needed.
 	ReplicaCount int
 	Placements   []Placement
-	// CallsWithPort says that its callers pass the ports of Placements, so they fit no instance with another.
-	CallsWithPort bool
 	// IsUnordered says that the order of Placements means nothing.
 	IsUnordered bool
 	Workload    WorkloadFilter
@@ -74,6 +74,8 @@ type ImportedMachine struct {
 type Placement struct {
 	Machine string
 	Port    uint16
+	// CallsWithPort says that its caller passes Port, and so fits no instance with another.
+	CallsWithPort bool
 }
 
 // Note describes a declaration that the manifest omits or changes. From and To are set if it is an edge.

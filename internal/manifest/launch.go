@@ -156,8 +156,7 @@ func parsePositiveDuration(value input.Value, fallback time.Duration) time.Durat
 func checkProbe(value input.Value, service *Service) {
 	switch kind := service.Launch.Probe.Kind; kind {
 	case ProbeTCP, ProbeHTTP, ProbeGRPC:
-		hasOtherPort := service.Launch.Probe.Port != 0 || service.Type == TypeGated // lumen wait may give one
-		if index := slices.IndexFunc(service.Instances, func(instance Instance) bool { return instance.Port == 0 }); index >= 0 && !hasOtherPort {
+		if index := slices.IndexFunc(service.Instances, service.lacksProbePort); index >= 0 {
 			value.Reportf("%s probe needs a port, and instance %d of service %.80q has none; set port on the service or in instances_file",
 				kind, index, service.Name)
 		}
@@ -167,6 +166,12 @@ func checkProbe(value input.Value, service *Service) {
 				service.Name, strings.Join(probeKinds, ", "))
 		}
 	}
+}
+
+// lacksProbePort is false for a gated service, whose lumen wait may give a port.
+func (s *Service) lacksProbePort(instance Instance) bool {
+	probe := &s.Launch.Probe
+	return instance.Port == 0 && probe.Port == 0 && s.Type != TypeGated && probe.Kind != ProbeDefault && probe.UsesPort()
 }
 
 // UsesPort reports whether the probe connects to a port, if the instance has one.

@@ -32,7 +32,8 @@ func (m *merger) addImportedMachines() {
 	adder := machineMerger{m, map[netip.Addr]string{}, m.resolveDomain(defaults.Get("domain")), len(m.manifest.Domains) > 0}
 	previous := m.imported.indexPreviousMachines()
 	for _, machine := range machines { // a machine keeps its address against a new one
-		if former, isKnown := previous[machine.Name]; isKnown && (former.Address == machine.Address || !isDialable(machine.Address)) {
+		isUnusable := !isDialable(machine.Address) || m.imported.ReservedAddresses[machine.Address] != ""
+		if former, isKnown := previous[machine.Name]; isKnown && (former.Address == machine.Address || isUnusable) {
 			adder.owners[former.Address] = machine.Name
 		}
 	}
@@ -80,6 +81,9 @@ func (m *machineMerger) checkMachine(machine ImportedMachine) error {
 		return fmt.Errorf("machine %q has no unicast address; declare it in the base file", machine.Name)
 	case isTaken && owner != machine.Name:
 		return fmt.Errorf("duplicate address %s; machine %q already has it", machine.Address, owner)
+	case m.imported.ReservedAddresses[machine.Address] != "":
+		return fmt.Errorf("instances of removed machine %s may still run at address %s; stop them, or, if it is powered off, run lumen fence %[1]s",
+			m.imported.ReservedAddresses[machine.Address], machine.Address)
 	case !m.hasDomains:
 	case machine.Domain == "" && m.defaultDomain == region.NoDomain && len(m.manifest.Domains) > 1:
 		return fmt.Errorf("machine %q has no power domain; declare the machine in the base file, or set machine_defaults.domain", machine.Name)

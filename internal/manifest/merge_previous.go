@@ -62,6 +62,26 @@ func (m *merger) limitRunWatts(service *Service, record input.Record) {
 	}
 }
 
+// raiseStartEstimate sets aside an imported start_estimate that is below the estimate of the base file's prepare.
+func (m *merger) raiseStartEstimate(service *Service, record input.Record) {
+	if value := record.Get("prepare"); value.IsSet() && !record.Get("start_estimate").IsSet() {
+		prepare, _ := value.ParseRecord(prepareKeys...)
+		if estimate := prepare.Get("estimate").ParseDuration(0); estimate > service.StartEstimate {
+			m.setAsidef(service.Position, "start_estimate %s of %s is below the prepare estimate %s of %s, which applies instead",
+				input.FormatDuration(service.StartEstimate), service.Name, input.FormatDuration(estimate), m.position.File)
+			service.StartEstimate = estimate
+		}
+	}
+}
+
+// dropDefaultSupervisor sets aside the supervisor of service_defaults for a daemon or oneshot of the base file whose name a workload has.
+func (m *merger) dropDefaultSupervisor(service *Service, merged *mergedService) {
+	if !service.Type.HasOtherSupervisor() && merged.record.Get("supervisor").IsSet() && !merged.entry.Get("supervisor").IsSet() {
+		m.setAsidef(service.Position, "%s gets no supervisor, because %s has Lumen start a service with that name", service.Name, m.position.File)
+		merged.record = merged.record.WithoutKey("supervisor")
+	}
+}
+
 // dropEmptyServices sets aside the services without an instance, such as the base file's entry for a deleted
 // workload. Their dependents would never start. No ID of a service may be in use yet.
 func (m *merger) dropEmptyServices(services []mergedService) (kept []mergedService) {

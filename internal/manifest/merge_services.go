@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -33,6 +34,10 @@ func (m *merger) mergeServices() *input.NameIndex {
 		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
 		entries[id] = merged.entry
+		if m.imported.Previous != nil && merged.imported != nil {
+			m.raiseStartEstimate(service, merged.record)
+			m.dropDefaultSupervisor(service, &services[id])
+		}
 	}
 	hasAllInstances := m.readInstances(entries, m.document.Get("instances_file"))
 	for id, merged := range services {
@@ -154,13 +159,18 @@ func (m *merger) placeService(service *Service, merged mergedService) {
 		}
 		return
 	}
-	if len(service.Instances) == 0 {
-		service.Instances = m.listImportedInstances(merged)
+	hasImportedInstances := len(service.Instances) == 0
+	if hasImportedInstances {
+		service.Instances = m.listImportedInstances(merged, service.Type)
 		m.instanceCount += len(service.Instances)
 	}
 	port := parsePort(merged.record.Get("port"), merged.imported.Port)
 	for index := range service.Instances {
 		service.Instances[index].Port = cmp.Or(service.Instances[index].Port, port)
+	}
+	if hasImportedInstances && m.imported.Previous != nil && slices.ContainsFunc(service.Instances, service.lacksProbePort) {
+		m.setAsidef(service.Position, "the instances of %s without a host port are left out, because its probe in %s needs one", service.Name, m.position.File)
+		service.Instances = slices.DeleteFunc(service.Instances, service.lacksProbePort)
 	}
 	if len(service.Instances) == 0 {
 		m.imported.AddNotef(service.Position, "%s has no instance, so it and its hard dependents never become ready; "+
@@ -168,12 +178,18 @@ func (m *merger) placeService(service *Service, merged mergedService) {
 	}
 }
 
-func (m *merger) listImportedInstances(merged mergedService) (instances []Instance) {
-	port := parsePort(merged.entry.Get("port"), 0)
-	if placements := merged.imported.Placements; port != 0 && merged.imported.CallsWithPort {
-		if index := slices.IndexFunc(placements, func(placement Placement) bool { return !FitsCallerPort(port, placement.Port) }); index >= 0 {
-			merged.entry.Get("port").Reportf("port is %d, but pods of %s call lumen wait with --port %d, and would never start; remove port, or change their host port",
-				port, merged.imported.Name, placements[index].Port)
+func (m *merger) listImportedInstances(merged mergedService, serviceType ServiceType) (instances []Instance) {
+	portValue := merged.entry.Get("port")
+	port := parsePort(portValue, 0)
+	needsOtherPort := func(placement Placement) bool {
+		return serviceType == TypeGated && placement.CallsWithPort && !FitsCallerPort(port, placement.Port)
+	}
+	if index := slices.IndexFunc(merged.imported.Placements, needsOtherPort); index >= 0 {
+		message := fmt.Sprintf("port is %d, but pods of %s call lumen wait with --port %d", port, merged.imported.Name, merged.imported.Placements[index].Port)
+		if m.setAsidef == nil {
+			portValue.Reportf("%s, and would never start; remove port, or change their host port", message)
+		} else {
+			m.setAsidef(portValue.Position(), "%s, which applies to them instead", message)
 		}
 	}
 	instances = slices.Grow(instances, len(merged.imported.Placements))
@@ -185,7 +201,10 @@ func (m *merger) listImportedInstances(merged mergedService) (instances []Instan
 		} else if !isDeclared {
 			m.errors.Addf(merged.imported.Position, "%s runs on machine %q, which is neither among the saved nodes nor in the base file", merged.imported.Name, placement.Machine)
 		}
-		instances = append(instances, Instance{region.MachineID(machine), cmp.Or(port, placement.Port)})
+		if !needsOtherPort(placement) {
+			placement.Port = cmp.Or(port, placement.Port)
+		}
+		instances = append(instances, Instance{region.MachineID(machine), placement.Port})
 	}
 	var machines []region.MachineID
 	for name := range merged.record.Get("machines").ParseList() {

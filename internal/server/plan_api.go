@@ -137,7 +137,11 @@ func convertPlanError(err error) *client.Error {
 	case errors.Is(err, coordinator.ErrNotLeading):
 		return errNotLeader
 	case errors.As(err, &planchange.Refusal{}), errors.Is(err, ledger.ErrRequestIDReused):
-		return httpapi.NewError(http.StatusConflict, "%v", err)
+		failure := httpapi.NewError(http.StatusConflict, "%v", err)
+		if cause, isReserved := errors.AsType[*ledger.ReservedAddressError](err); isReserved {
+			failure.AddressConflict = &client.AddressConflict{RemovedMachines: cause.RemovedMachines}
+		}
+		return failure
 	default:
 		return convertRequestError(err)
 	}

@@ -282,3 +282,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A stopped replacement kept its spare slot after a move](plans-61-move-leaves-held-replacement.md)
 - [`unready_timeout` ended an instance that could not start again](plans-62-unready-timeout-of-refused-service.md)
 - [The SRV target of a replacement on a removed machine did not resolve](plans-63-replacement-on-removed-machine.md)
+- [The first annotated pod of a rollout set the probe of its siblings](connectors-42-annotated-pod-sets-probe-of-siblings.md)
+- [One pod that disagreed with the base file stopped the sync](connectors-43-one-host-port-fails-sync.md)
+- [A node with the address of a dead one stopped the sync](connectors-50-reused-node-address-fails-sync.md)

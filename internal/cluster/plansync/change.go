@@ -25,15 +25,19 @@ func buildChange(imported *manifest.Import, basePath string) (declared *manifest
 		return nil, change, err
 	}
 	compiled := plan.Compile(declared)
+	conflicts := analysis.FindPortConflicts(declared, compiled)
+	if dropConflictingPlacements(imported, declared, conflicts) {
+		return buildChange(imported, basePath)
+	}
+	if err := conflicts.CheckProbes(); err != nil {
+		return nil, change, err
+	}
 	if refusals := analysis.FindRefusals(declared, compiled); len(refusals.Refused) > 0 {
 		if err := softenNewCycles(imported, declared, refusals.Components); err != nil {
 			return nil, change, err
 		}
 		// An operator has accepted the cycles that remain.
 		compiled, change.AllowRefused = plan.Compile(declared), len(refusals.Components) == refusals.ComponentCount
-	}
-	if err := analysis.FindPortConflicts(declared, compiled).CheckProbes(); err != nil {
-		return nil, change, err
 	}
 	change.Manifest, err = datadir.EncodeManifest(declared, compiled)
 	return declared, change, err

@@ -80,15 +80,36 @@ func TestAnnotatedPodSharesTheServiceForWhichItsSiblingsWait(t *testing.T) {
 	r := newShopRegion(t, "")
 	r.PutItem(buildAdmittedPod())
 	r.PutItem(buildPod("web", 2, "n2", "depends-on=db", "service=web"))
-	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)")
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "1 of 2 pods of web declare another readiness probe")
 }
 
 func TestBasePortThatNoCallerFitsIsRefused(t *testing.T) {
 	r := newShopRegion(t, "services: [{name: web, port: 8002}]")
 	r.PutItem(buildAdmittedPod())
 	const expected = "call lumen wait with --port 8001"
+	r.active = nil // as in lumen import
 	if _, _, err := r.buildChange(); !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("error = %v, expected %q", err, expected)
+	}
+}
+
+// P5
+func TestAnnotatedPodLeavesItsSiblingsTheirProbe(t *testing.T) {
+	for _, newNode := range []string{"n1", ""} {
+		c := newTestCluster()
+		for number, pod := range []struct{ revision, service, node string }{{"old", "", "n1"}, {"old", "", "n2"}, {"new", "web", newNode}} {
+			c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "annotations": {"lumen.example/service": %q},
+				"ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]}, "spec": {"nodeName": %q, "containers": [{"readinessProbe": {"httpGet": {"path": %q, "port": 80}}}],
+				"initContainers": [{"name": "lumen-wait", "command": ["lumend", "wait", "--address=10.1.0.1", "web"], "env": [{"name": "LUMEN_REVISION", "value": %[4]q}]}]}}`,
+				number, pod.service, pod.node, pod.revision)))
+		}
+		imported, err := c.Import(nil)
+		inputtest.CheckErrors(t, err)
+		for revision, expected := range map[string]string{"": "/old", "old": "/old", "new": "/new"} {
+			if actual := imported.Services[0].Launch.Probe.SelectRevision(revision).Target; actual != expected {
+				t.Errorf("with the new pod on node %q, revision %q has the probe %s, expected %s", newNode, revision, actual, expected)
+			}
+		}
 	}
 }
 

@@ -24,6 +24,12 @@ func (r Record) WithDefaults(defaults Record) Record {
 	return r
 }
 
+// WithoutKey returns a record that lacks key.
+func (r Record) WithoutKey(key string) Record {
+	r.values = slices.DeleteFunc(slices.Clone(r.values), func(value Value) bool { return value.field == key })
+	return r
+}
+
 // Position returns where the record begins.
 func (r Record) Position() Position { return Position{r.source.path, r.line} }
 

@@ -50,7 +50,7 @@ func addGatedService(imported *manifest.Import, found *workload, names serviceNa
 		fallback = former.Policy
 	}
 	parseAnnotations(service, declared, fallback, errors)
-	service.FormerHardTargets, service.CallsWithPort = found.formerHardTargets, found.callsWithPort
+	service.FormerHardTargets = found.formerHardTargets
 	addDependencies(imported, service, found, names)
 }
 

@@ -34,6 +34,8 @@ type pod struct {
 	ordinal      int32 // 0 outside a StatefulSet
 	port         uint16
 	state        podState
+	// callsWithPort is as in manifest.Placement.
+	callsWithPort bool
 }
 
 // podTemplate is what the pods of one revision of a workload share.
@@ -45,8 +47,8 @@ type podTemplate struct {
 	revision    string // with which the pod calls lumen wait
 	isStatic    bool
 	hasOrdinals bool
-	// isCaller means that it has the init container of the admission policy, and callsWithPort that this passes its host port.
-	isCaller, callsWithPort bool
+	// isCaller means that it has the init container of the admission policy.
+	isCaller bool
 	// replace does not consider the pod's claims.
 	replace manifest.ReplacePolicy
 }
@@ -126,12 +128,12 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object), revision: findRevision(object),
-			isCaller: findCalledService(object) != "", callsWithPort: hasPortArgument(findWaitCommand(object)),
+			probe: translateProbe(object), revision: findRevision(object), isCaller: findCalledService(object) != "",
 			isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),
+		callsWithPort: hasPortArgument(findWaitCommand(object)),
 	}
 	if controller.Kind == statefulSetKind {
 		ordinal, _ := strconv.ParseInt(strings.TrimPrefix(object.Metadata.Name, controller.Name+"-"), 10, 32)

@@ -60,6 +60,7 @@ type workload struct {
 	// serviceName is shared only by the selections of one controller.
 	serviceName  string
 	labels       map[string]string
+	pods         []pod
 	placements   []manifest.Placement
 	lastOrdinal  int
 	pendingCount int
@@ -103,14 +104,15 @@ func (s *podSet) getSummary() *workload {
 	}
 	s.mergeChanges()
 	newest := slices.MinFunc(s.sorted, compareRecency)
-	found := &workload{podTemplate: newest.template.Value(), labels: s.labels, placements: make([]manifest.Placement, 0, s.count)}
+	found := &workload{podTemplate: newest.template.Value(), labels: s.labels, pods: s.sorted, placements: make([]manifest.Placement, 0, s.count)}
 	found.position = input.Position{File: found.file, Line: int(newest.line)}
 	for _, member := range s.sorted {
 		switch member.state {
 		case podPending:
 			found.pendingCount++
 		case podPlaced:
-			found.placements, found.lastOrdinal = append(found.placements, manifest.Placement{Machine: member.machine.Value(), Port: member.port}), int(member.ordinal)
+			found.placements = append(found.placements, manifest.Placement{Machine: member.machine.Value(), Port: member.port, CallsWithPort: member.callsWithPort})
+			found.lastOrdinal = int(member.ordinal)
 		}
 		if member.state == newest.state {
 			found.replace = selectStricter(found.replace, member.template.Value().replace)
@@ -119,44 +121,46 @@ func (s *podSet) getSummary() *workload {
 			}
 		}
 	}
-	s.selectProbe(found)
-	s.addRevisionProbes(found)
+	found.selectProbe()
+	found.setRevisionProbes()
 	s.summary = found
 	return found
 }
 
 // selectProbe prefers the older of two equally common probes: the first pod of a rollout may never work.
-func (s *podSet) selectProbe(found *workload) {
+func (w *workload) selectProbe() {
 	counts, selected := map[unique.Handle[podTemplate]]int{}, pod{}
-	for _, member := range s.sorted {
+	for _, member := range w.pods {
 		if member.state == podPlaced {
 			counts[member.template]++
 		}
 	}
 	probeCounts := map[podProbe]int{}
 	for template, count := range counts {
-		probeCounts[template.Value().probe] += count
+		w.probe = template.Value().probe
+		probeCounts[w.probe] += count
 	}
-	if len(probeCounts) == 1 || len(counts) == 0 {
+	if len(probeCounts) <= 1 {
 		return
 	}
 	selectedCount := 0
-	for _, member := range s.sorted {
+	for _, member := range w.pods {
 		count := probeCounts[member.template.Value().probe]
 		if member.state == podPlaced && (count > selectedCount || count == selectedCount && compareRecency(member, selected) > 0) {
 			selected, selectedCount = member, count
 		}
 	}
-	found.probe = selected.template.Value().probe
+	w.probe = selected.template.Value().probe
 }
 
-// addRevisionProbes gives a revision its own probe if all its pods agree on it. Pending and terminating pods count, since they can run before the next import.
-func (s *podSet) addRevisionProbes(found *workload) {
-	if !slices.ContainsFunc(s.sorted, func(member pod) bool { return member.template.Value().probe != found.probe }) {
+// setRevisionProbes gives a revision its own probe if all its pods agree on it. Pending and terminating pods count, since they can run before the next import.
+func (w *workload) setRevisionProbes() {
+	w.revisionProbes, w.otherProbeCount = nil, 0
+	if !slices.ContainsFunc(w.pods, func(member pod) bool { return member.template.Value().probe != w.probe }) {
 		return
 	}
 	probes, isAmbiguous := map[string]podProbe{}, map[string]bool{"": true}
-	for _, member := range s.sorted {
+	for _, member := range w.pods {
 		template := member.template.Value()
 		if former, isKnown := probes[template.revision]; isKnown && former != template.probe {
 			isAmbiguous[template.revision] = true
@@ -164,16 +168,16 @@ func (s *podSet) addRevisionProbes(found *workload) {
 		probes[template.revision] = template.probe
 	}
 	for revision, probe := range probes {
-		if probe != found.probe && !isAmbiguous[revision] {
-			if found.revisionProbes == nil {
-				found.revisionProbes = map[string]manifest.Probe{}
+		if probe != w.probe && !isAmbiguous[revision] {
+			if w.revisionProbes == nil {
+				w.revisionProbes = map[string]manifest.Probe{}
 			}
-			found.revisionProbes[revision] = probe.buildProbe()
+			w.revisionProbes[revision] = probe.buildProbe()
 		}
 	}
-	for _, member := range s.sorted {
-		if template := member.template.Value(); member.state == podPlaced && template.probe != found.probe && isAmbiguous[template.revision] {
-			found.otherProbeCount++
+	for _, member := range w.pods {
+		if template := member.template.Value(); member.state == podPlaced && template.probe != w.probe && isAmbiguous[template.revision] {
+			w.otherProbeCount++
 		}
 	}
 }
@@ -191,6 +195,9 @@ func compareRecency(a, b pod) int {
 func (w *workload) mergePods(other *workload) {
 	w.placements, w.claims = slices.Concat(w.placements, other.placements), slices.Concat(w.claims, other.claims)
 	w.pendingCount, w.replace = w.pendingCount+other.pendingCount, selectStricter(w.replace, other.replace)
+	w.pods = slices.Concat(w.pods, other.pods)
+	w.selectProbe()
+	w.setRevisionProbes()
 }
 
 // nameWorkloads returns them sorted. It merges one of calledKind, such as an orphaned pod, into the workload that has its name.
