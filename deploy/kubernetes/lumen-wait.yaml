@@ -36,7 +36,7 @@ spec:
     # In a rollout, the revision selects the pod's own readiness probe.
     - name: revision
       expression: "object.metadata.?labels['controller-revision-hash'].orValue(variables.hashSuffix.substring(1))"
-    # A pod with one host port gets only an instance with that port. Of several, the base file may choose any.
+    # A pod gets only an instance with one of its host ports, unless their list is too long for a call.
     - name: hostPorts
       expression: >-
         object.spec.containers.map(c, c.?ports.orValue([]).filter(p, p.?hostPort.orValue(0) != 0 && p.?protocol.orValue('TCP') == 'TCP' &&
@@ -65,6 +65,7 @@ spec:
                 '--port=' + (variables.hostPorts.matches('^[0-9]+$') ? variables.hostPorts : '0'), '--address=$(LUMEN_POD_IP)', variables.service],
               env: [
                 Object.spec.initContainers.env{name: 'LUMEN_REVISION', value: variables.revision},
+                Object.spec.initContainers.env{name: 'LUMEN_HOST_PORTS', value: size(variables.hostPorts) <= 4096 ? variables.hostPorts : ''},
                 Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{
                   fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.name'}}},
                 Object.spec.initContainers.env{name: 'LUMEN_POD_IP', valueFrom: Object.spec.initContainers.env.valueFrom{

@@ -13,6 +13,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -95,8 +96,10 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 			go call.AwaitEnd(ctx)
 			continue
 		}
-		event := callEvent{caller: &Caller{Service: call.Service, ID: call.ID, Port: call.Port}, request: call.Request}
-		event.process = &supervisor.Caller{CallerRecord: supervisor.CallerRecord{Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port, Revision: call.Revision}, Release: call.Release}
+		event := callEvent{caller: &Caller{Service: call.Service, ID: call.ID, Port: call.Port, HostPorts: manifest.HostPorts(call.HostPorts)}, request: call.Request}
+		event.process = &supervisor.Caller{Release: call.Release, CallerRecord: supervisor.CallerRecord{
+			Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port, HostPorts: event.caller.HostPorts, Revision: call.Revision,
+		}}
 		if call.Namespace.IsSeparate(p.BootID) {
 			event.process.Sandbox = supervisor.FindSandbox(call.Namespace.Inode)
 		}

@@ -17,6 +17,7 @@ import (
 type Caller struct {
 	Service, ID string
 	Port        uint16 // if set, only an instance with this port or none fits
+	HostPorts   manifest.HostPorts
 
 	instance region.InstanceID
 	isBound  bool
@@ -137,7 +138,8 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 }
 
 func (c *Core) fitsPort(caller *Caller, id region.InstanceID) bool {
-	return manifest.FitsCallerPort(c.config.Plan.GetInstance(id.Original()).Port, caller.Port)
+	port := c.config.Plan.GetInstance(id.Original()).Port
+	return manifest.FitsCallerPort(port, caller.Port) && caller.HostPorts.FitsPort(port)
 }
 
 // isDuplicate reports whether an earlier caller that still waits has the same service and ID.

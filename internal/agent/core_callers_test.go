@@ -146,6 +146,17 @@ func TestCallerIsNotBoundToAnInstanceWithAnotherPort(t *testing.T) {
 	}
 }
 
+// P5
+func TestCallerIsBoundToAnInstanceWithOneOfItsHostPorts(t *testing.T) {
+	a := newGatedAgent(t)
+	a.config.Plan.Instances[app].Port, a.config.Plan.Instances[app+1].Port = 8001, 8002
+	a.addCaller("a").HostPorts = "9090 8002"
+	a.Flush(a.now)
+	if actual := a.callers.getUnacknowledged().Instances; len(actual) != 1 || actual[0] != app+1 {
+		t.Fatalf("instances with a caller = %v, expected only that with port 8002", actual)
+	}
+}
+
 func TestCallersOfUnknownServicesDisplaceNoOther(t *testing.T) {
 	a := newGatedAgent(t)
 	for index := range ledger.MaxUnplannedCallers {

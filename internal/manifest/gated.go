@@ -2,6 +2,8 @@ package manifest
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest/input"
@@ -9,6 +11,17 @@ import (
 
 // RevisionVariable is the environment variable of lumen wait that names the revision of its pod. An earlier release would refuse a flag.
 const RevisionVariable = "LUMEN_REVISION"
+
+// HostPortsVariable is the environment variable of lumen wait with the HostPorts of its pod.
+const HostPortsVariable = "LUMEN_HOST_PORTS"
+
+// HostPorts lists the TCP host ports of a pod, separated by spaces. It is empty if they are unknown.
+type HostPorts string
+
+// FitsPort is FitsCallerPort for a caller with these ports.
+func (p HostPorts) FitsPort(declaredPort uint16) bool {
+	return p == "" || declaredPort == 0 || slices.Contains(strings.Fields(string(p)), strconv.Itoa(int(declaredPort)))
+}
 
 // SelectRevision returns the probe of a caller with the given revision.
 func (p Probe) SelectRevision(revision string) Probe {

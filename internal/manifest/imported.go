@@ -74,8 +74,8 @@ type ImportedMachine struct {
 type Placement struct {
 	Machine string
 	Port    uint16
-	// CallsWithPort says that its caller passes Port, and so fits no instance with another.
-	CallsWithPort bool
+	// CallerPorts are those that its caller passes to lumen wait.
+	CallerPorts HostPorts
 }
 
 // Note describes a declaration that the manifest omits or changes. From and To are set if it is an edge.

@@ -182,14 +182,14 @@ func (m *merger) listImportedInstances(merged mergedService, serviceType Service
 	portValue := merged.entry.Get("port")
 	port := parsePort(portValue, 0)
 	needsOtherPort := func(placement Placement) bool {
-		return serviceType == TypeGated && placement.CallsWithPort && !FitsCallerPort(port, placement.Port)
+		return serviceType == TypeGated && !placement.CallerPorts.FitsPort(port)
 	}
 	if index := slices.IndexFunc(merged.imported.Placements, needsOtherPort); index >= 0 {
-		message := fmt.Sprintf("port is %d, but pods of %s call lumen wait with --port %d", port, merged.imported.Name, merged.imported.Placements[index].Port)
+		message := fmt.Sprintf("port is %d, but pods of %s call lumen wait with the host ports %s", port, merged.imported.Name, merged.imported.Placements[index].CallerPorts)
 		if m.setAsidef == nil {
 			portValue.Reportf("%s, and would never start; remove port, or change their host port", message)
 		} else {
-			m.setAsidef(portValue.Position(), "%s, which applies to them instead", message)
+			m.setAsidef(portValue.Position(), "%s; their first applies instead", message)
 		}
 	}
 	instances = slices.Grow(instances, len(merged.imported.Placements))

@@ -285,3 +285,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The first annotated pod of a rollout set the probe of its siblings](connectors-42-annotated-pod-sets-probe-of-siblings.md)
 - [One pod that disagreed with the base file stopped the sync](connectors-43-one-host-port-fails-sync.md)
 - [A node with the address of a dead one stopped the sync](connectors-50-reused-node-address-fails-sync.md)
+- [A pod with several host ports was listed at a port that it lacked](reading-pod-with-several-host-ports.md)
+- [A new StatefulSet or DaemonSet took the service of a Deployment](reading-new-controller-takes-service.md)
+- [A soft edge passed to the namespace default while its target had no pod](reading-soft-edge-changes-namespace.md)

@@ -183,7 +183,7 @@ func (s *Supervisor) assignCallers() {
 // without a notice, and the other would count twice (P1).
 func (s *Supervisor) fitsRow(id region.InstanceID, caller CallerRecord) bool {
 	spec := s.getSpecs()[id]
-	if !manifest.FitsCallerPort(spec.Port, caller.Port) {
+	if !manifest.FitsCallerPort(spec.Port, caller.Port) || !caller.HostPorts.FitsPort(spec.Port) {
 		return false
 	}
 	if caller.Sandbox.Path != "" || isUnitID(caller.ID) || spec.hasProbeVariable("LUMEN_INDEX") || spec.hasProbeVariable("LUMEN_CALLER_ID") {

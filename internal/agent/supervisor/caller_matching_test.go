@@ -288,15 +288,14 @@ func TestTwoCallersWithOneProbeTargetGetOneInstance(t *testing.T) {
 	}
 }
 
-// The call of a pod with several host ports names none.
-func TestKnownPodWithSeveralHostPortsIsReadyAtAnyPort(t *testing.T) {
+// P5
+func TestPodWithSeveralHostPortsGetsOnlyAnInstanceWithOneOfThem(t *testing.T) {
 	t.Parallel()
-	caller, probePort := listenAsPod(t, "db-0")
-	spec := newPodSpec(1)
-	spec.Probe.Port = probePort
-	m := newTestMachine(t, spec)
+	m := newTestMachine(t, newPodSpec(8001), newPodSpec(8002))
 	m.reopen()
-	r := m.newRecord(region.Grant{}, region.PhaseIdle)
-	r.Caller = caller
-	testsupport.ExpectKnownIssue(t, m.newAttempt(r).checkReadiness(t.Context(), &portGuard{}, 0) == nil, "the instance is ready, although nothing listens on its port")
+	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseIdle), buildRow(1, region.PhaseIdle)})
+	m.NotePassedCaller(CallerRecord{Service: "db", ID: "new", Address: podAddress, HostPorts: "9090 8002"})
+	if first, second := m.getObservedID(0), m.getObservedID(1); first != "" || second != "new" {
+		t.Errorf("caller IDs at ports 8001 and 8002 = %q and %q, expected none and new", first, second)
+	}
 }

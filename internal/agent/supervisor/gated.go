@@ -50,6 +50,8 @@ type CallerRecord struct {
 	Port     uint16     `json:"port,omitempty"`
 	Sandbox  Sandbox    `json:"sandbox,omitzero"`
 	Revision string     `json:"revision,omitempty"`
+	// HostPorts restricts the instances that the caller fits.
+	HostPorts manifest.HostPorts `json:"host_ports,omitempty"`
 }
 
 func (c CallerRecord) isSameCaller(other CallerRecord) bool {
@@ -214,6 +216,7 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 		a.record.Caller = call.caller.CallerRecord
 		a.supervisor.mutex.Lock()
 		a.gated.latest.Address, a.gated.latest.Port, a.gated.latest.Sandbox = call.caller.Address, call.caller.Port, call.caller.Sandbox
+		a.gated.latest.HostPorts = call.caller.HostPorts
 		a.supervisor.mutex.Unlock()
 		a.startTimers()
 		a.saveRecord()

@@ -48,3 +48,15 @@ func TestKnownListenerWithoutMarkerOrUnitPassesTwoProbes(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, isReady(0) && isReady(1), "one listener passes the probes of two instances")
 }
+
+// The listener stands for another program at the address of a deleted pod with hostNetwork.
+func TestKnownDeletedCallerWithoutSandboxPassesItsProbe(t *testing.T) {
+	t.Parallel()
+	other, port := listenAsPod(t, "other")
+	m := newTestMachine(t, newPodSpec(port))
+	m.settings.Address = other.Address
+	m.reopen()
+	r := m.newRecord(region.Grant{}, region.PhaseIdle)
+	r.Caller = CallerRecord{Service: "db", ID: "deleted", Address: other.Address}
+	testsupport.ExpectKnownIssue(t, m.newAttempt(r).checkReadiness(t.Context(), &portGuard{}, 0) == nil, "another program passes the probe of a deleted pod in the host's network")
+}

@@ -44,6 +44,8 @@ type Request struct {
 	// Address and Port, if set, replace those of the plan in the instance's probe.
 	Address netip.Addr `json:"address,omitzero"`
 	Port    uint16     `json:"port,omitempty"`
+	// HostPorts is a manifest.HostPorts.
+	HostPorts string `json:"host_ports,omitempty"`
 	// Revision selects one of the Revisions of the service's probe.
 	Revision string `json:"revision,omitempty"`
 	// Namespace lets the agent notice the deletion of a pod.

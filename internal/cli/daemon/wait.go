@@ -74,6 +74,7 @@ func runWait(command *cobra.Command, directory, invocation string, request wait.
 	if !wait.IsInvocationReleased(directory, request, invocation) {
 		bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
 		request.Namespace, request.Revision = wait.ReadNetworkNamespace(bootID), os.Getenv(manifest.RevisionVariable)
+		request.HostPorts = os.Getenv(manifest.HostPortsVariable)
 		ctx, cancel := cmdline.CancelOnTermination(command)
 		err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
 		cancel()

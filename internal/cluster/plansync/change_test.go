@@ -62,14 +62,19 @@ type testRegion struct {
 	active *manifest.Manifest
 }
 
-// newShopRegion has db on n1, and web, which needs db, on n1 and n2.
+// newShopCluster has db on n1, and web, which needs db, on n1 and n2.
+func newShopCluster() testCluster {
+	c := newTestCluster()
+	c.PutItem(buildNode("n1", "10.0.0.1", "a"))
+	c.PutItem(buildNode("n2", "10.0.0.2", "b"))
+	c.PutItem(buildPod("db", 1, "n1", "start-watts=40"))
+	c.PutItem(buildPod("web", 1, "n1", "depends-on=db"))
+	c.PutItem(buildPod("web", 2, "n2", "depends-on=db"))
+	return c
+}
+
 func newShopRegion(t *testing.T, base string) *testRegion {
-	r := &testRegion{newTestCluster(), t, baseHeader + base, &manifest.Manifest{}}
-	r.PutItem(buildNode("n1", "10.0.0.1", "a"))
-	r.PutItem(buildNode("n2", "10.0.0.2", "b"))
-	r.PutItem(buildPod("db", 1, "n1", "start-watts=40"))
-	r.PutItem(buildPod("web", 1, "n1", "depends-on=db"))
-	r.PutItem(buildPod("web", 2, "n2", "depends-on=db"))
+	r := &testRegion{newShopCluster(), t, baseHeader + base, &manifest.Manifest{}}
 	r.expectPlan("")
 	return r
 }

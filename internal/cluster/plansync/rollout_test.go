@@ -41,13 +41,18 @@ func TestRolloutChangesTheProbeWithMostPods(t *testing.T) {
 	}
 }
 
+// buildRevisionPod returns a pod of web whose probe has its revision as the path.
+func buildRevisionPod(number int, revision string) (kubernetes.Kind, kubernetes.Item) {
+	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
+		"spec": {"nodeName": "n1", "initContainers": [{"env": [{"name": "LUMEN_REVISION", "value": %q}]}],
+		"containers": [{"readinessProbe": {"httpGet": {"path": %[2]q, "port": 80}}}]}}`, number, revision))
+}
+
 // P5
 func TestEachRevisionOfARolloutHasItsOwnProbe(t *testing.T) {
 	c := newTestCluster()
 	for number, revision := range []string{"old", "new", "new"} {
-		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
-			"spec": {"nodeName": "n1", "initContainers": [{"env": [{"name": "LUMEN_REVISION", "value": %q}]}],
-			"containers": [{"readinessProbe": {"httpGet": {"path": %[2]q, "port": 80}}}]}}`, number, revision)))
+		c.PutItem(buildRevisionPod(number, revision))
 		imported, err := c.Import(nil)
 		inputtest.CheckErrors(t, err)
 		for _, expected := range []string{"old", revision} {
@@ -86,7 +91,7 @@ func TestAnnotatedPodSharesTheServiceForWhichItsSiblingsWait(t *testing.T) {
 func TestBasePortThatNoCallerFitsIsRefused(t *testing.T) {
 	r := newShopRegion(t, "services: [{name: web, port: 8002}]")
 	r.PutItem(buildAdmittedPod())
-	const expected = "call lumen wait with --port 8001"
+	const expected = "call lumen wait with the host ports 8001"
 	r.active = nil // as in lumen import
 	if _, _, err := r.buildChange(); !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("error = %v, expected %q", err, expected)
@@ -120,9 +125,10 @@ func TestPodWithoutOwnerTakesNoServiceFromAController(t *testing.T) {
 	r.expectPlan("n1@a n2@b db(40 n1) db_pod(1 n2) web(1 n1 n2 >db)", "is named db_pod")
 }
 
-func TestKnownNewStatefulSetTakesTheNameOfADeployment(t *testing.T) {
-	r := newShopRegion(t, "")
-	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "db-0", "ownerReferences": [{"kind": "StatefulSet", "name": "db"}]}, "spec": {"nodeName": "n2"}}`))
-	r.expectPlan("", "because another has its name")
-	testsupport.ExpectKnownIssue(t, strings.Contains(formatDeclarations(r.active), "db_replicaset"), "the established workload is renamed, and loses its dependents")
+func TestKnownRevisionThatThePlanLacksHasTheProbeOfMostPods(t *testing.T) {
+	c := newTestCluster()
+	c.PutItem(buildRevisionPod(0, "old"))
+	imported, err := c.Import(nil)
+	inputtest.CheckErrors(t, err)
+	testsupport.ExpectKnownIssue(t, imported.Services[0].Launch.Probe.SelectRevision("new").Target == "/old", "a pod that is newer than the plan has the probe of another revision")
 }

@@ -20,7 +20,7 @@ func buildStaticPod(name, node string, containerPort int) (kubernetes.Kind, kube
 func TestPodWithAnotherHostPortThanTheBaseFileKeepsIt(t *testing.T) {
 	r := newShopRegion(t, "services: [{name: web, port: 8002}]")
 	r.PutItem(buildAdmittedPod())
-	r.expectPlan("", "call lumen wait with --port 8001")
+	r.expectPlan("", "call lumen wait with the host ports 8001", "another readiness probe")
 	inputtest.CheckEqual(t, []manifest.Instance{{Machine: 0, Port: 8001}, {Machine: 1, Port: 8002}}, r.active.Services[1].Instances)
 }
 

@@ -21,6 +21,8 @@ type Cluster struct {
 	pods             map[itemID]pod
 	// formerServices has, by serviceKey, the services without a placed pod that still have a pod or a dependent.
 	formerServices map[serviceKey]formerService
+	// nameHolders has the controller of each service of the plan. It outlasts that controller's pods while another has its name.
+	nameHolders map[string]workloadKey
 	// skippedWorkloads are those of the pending and terminating pods of a file.
 	skippedWorkloads []serviceKey
 }
@@ -30,7 +32,7 @@ func NewCluster() *Cluster {
 	return &Cluster{
 		values:     map[Kind]map[itemID]any{KindNamespace: {}, KindNode: {}, KindVolume: {}},
 		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, pods: map[itemID]pod{},
-		formerServices: map[serviceKey]formerService{},
+		formerServices: map[serviceKey]formerService{}, nameHolders: map[string]workloadKey{},
 	}
 }
 
@@ -147,7 +149,7 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 	}
 	var annotationErrors input.ErrorList
 	for _, found := range workloads {
-		addGatedService(imported, found, names, &annotationErrors)
+		c.addGatedService(imported, found, names, &annotationErrors)
 		if previous != nil {
 			for _, invalid := range annotationErrors.Errors {
 				imported.SetAsidef(invalid.Position, "%s; the former value or the default applies", invalid.Message)
@@ -166,6 +168,9 @@ func (c *Cluster) listWorkloads(imported *manifest.Import) (workloads []*workloa
 		if c.isImported(set) {
 			workloads = append(workloads, new(*set.getSummary()))
 		}
+	}
+	if imported.Previous != nil {
+		c.markEstablishedWorkloads(imported, workloads)
 	}
 	workloads = nameWorkloads(imported, workloads)
 	restrictByClaims(imported, workloads, listValues[volume](c.values[KindVolume]))

@@ -20,7 +20,7 @@ func (n serviceNames) resolveName(candidates ...string) string {
 	return ""
 }
 
-func addGatedService(imported *manifest.Import, found *workload, names serviceNames, errors *input.ErrorList) {
+func (c *Cluster) addGatedService(imported *manifest.Import, found *workload, names serviceNames, errors *input.ErrorList) {
 	service := imported.AddService(found.serviceName, found.position)
 	service.Type, service.Placements, service.IsUnordered, service.Replace = manifest.TypeGated, found.placements, !found.hasOrdinals, found.replace
 	if found.isStatic { // no admission policy reaches it, so Lumen can only probe it
@@ -51,11 +51,11 @@ func addGatedService(imported *manifest.Import, found *workload, names serviceNa
 	}
 	parseAnnotations(service, declared, fallback, errors)
 	service.FormerHardTargets = found.formerHardTargets
-	addDependencies(imported, service, found, names)
+	c.addDependencies(imported, service, found, names)
 }
 
 // addDependencies keeps the former edges beside an annotation that has something other than names.
-func addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names serviceNames) {
+func (c *Cluster) addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names serviceNames) {
 	isListed, isMalformed := map[string]bool{}, false
 	addDependency := func(name string, isSoft bool) {
 		if name != "" && !isListed[name] {
@@ -66,9 +66,14 @@ func addDependencies(imported *manifest.Import, service *manifest.ImportedServic
 	former := imported.FindPreviousService(service.Name)
 	for index, list := range []string{found.annotations.DependsOn, found.annotations.SoftDependsOn} {
 		for _, name := range splitNames(list) {
-			switch target := names.resolveName(found.qualifyName(name), name); {
+			candidates, isSoft := []string{found.qualifyName(name), name}, index == 1
+			// A hard edge passes to another namespace only with an operator's approval.
+			if _, isFormer := c.formerServices[newServiceKey(candidates[0])]; isFormer && isSoft {
+				candidates = candidates[:1]
+			}
+			switch target := names.resolveName(candidates...); {
 			case target != "":
-				addDependency(target, index == 1)
+				addDependency(target, isSoft)
 			case former != nil && !input.IsValidName(name):
 				isMalformed = true
 				imported.SetAsidef(found.position, "%s -> %.80q: no valid name, so the former edges stay", service.Name, name)

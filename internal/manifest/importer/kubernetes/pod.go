@@ -34,8 +34,6 @@ type pod struct {
 	ordinal      int32 // 0 outside a StatefulSet
 	port         uint16
 	state        podState
-	// callsWithPort is as in manifest.Placement.
-	callsWithPort bool
 }
 
 // podTemplate is what the pods of one revision of a workload share.
@@ -48,7 +46,8 @@ type podTemplate struct {
 	isStatic    bool
 	hasOrdinals bool
 	// isCaller means that it has the init container of the admission policy.
-	isCaller bool
+	isCaller    bool
+	callerPorts manifest.HostPorts // as in manifest.Placement
 	// replace does not consider the pod's claims.
 	replace manifest.ReplacePolicy
 }
@@ -105,15 +104,21 @@ func findCalledService(object *Object) string {
 	return ""
 }
 
-func hasPortArgument(command []string) bool {
-	return slices.ContainsFunc(command, func(argument string) bool { return strings.HasPrefix(argument, "--port=") && argument != "--port=0" })
+// findCallerPorts prefers --port, since the pod of an earlier admission policy has no variable.
+func findCallerPorts(object *Object) manifest.HostPorts {
+	for _, argument := range findWaitCommand(object) {
+		if port, isPort := strings.CutPrefix(argument, "--port="); isPort && port != "0" {
+			return manifest.HostPorts(port)
+		}
+	}
+	return manifest.HostPorts(findWaitVariable(object, manifest.HostPortsVariable))
 }
 
-// findRevision returns the revision that the admission policy has given the init container, or "".
-func findRevision(object *Object) string {
+// findWaitVariable returns the value that the admission policy has given the init container's variable name, or "".
+func findWaitVariable(object *Object, name string) string {
 	for _, c := range object.Spec.InitContainers {
 		for _, variable := range c.Env {
-			if variable.Name == manifest.RevisionVariable {
+			if variable.Name == name {
 				return variable.Value
 			}
 		}
@@ -128,12 +133,11 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object), revision: findRevision(object), isCaller: findCalledService(object) != "",
+			probe: translateProbe(object), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
 			isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),
-		callsWithPort: hasPortArgument(findWaitCommand(object)),
 	}
 	if controller.Kind == statefulSetKind {
 		ordinal, _ := strconv.ParseInt(strings.TrimPrefix(object.Metadata.Name, controller.Name+"-"), 10, 32)

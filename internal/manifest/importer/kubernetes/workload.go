@@ -72,6 +72,8 @@ type workload struct {
 	otherProbeCount int
 	// formerHardTargets is as in manifest.ImportedService.
 	formerHardTargets []string
+	// isEstablished says that the active plan has this controller under its name.
+	isEstablished bool
 }
 
 // mergeChanges takes linear time for a few changes, as a stable sort of two sorted runs does. Most moves are in the largest workloads.
@@ -111,7 +113,7 @@ func (s *podSet) getSummary() *workload {
 		case podPending:
 			found.pendingCount++
 		case podPlaced:
-			found.placements = append(found.placements, manifest.Placement{Machine: member.machine.Value(), Port: member.port, CallsWithPort: member.callsWithPort})
+			found.placements = append(found.placements, manifest.Placement{Machine: member.machine.Value(), Port: member.port, CallerPorts: member.template.Value().callerPorts})
 			found.lastOrdinal = int(member.ordinal)
 		}
 		if member.state == newest.state {
@@ -203,12 +205,7 @@ func (w *workload) mergePods(other *workload) {
 // nameWorkloads returns them sorted. It merges one of calledKind, such as an orphaned pod, into the workload that has its name.
 // So it does with pods that wait for the name which an annotation gives others, as in a rollout that adds the annotation.
 func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*workload) {
-	// A StatefulSet keeps a contested name, since data may be stored under it. A single pod may be a client, as of kubectl run.
-	ranks := map[string]int{annotatedKind: -2, statefulSetKind: -1, string(KindPod): 1, calledKind: 2}
-	slices.SortFunc(workloads, func(a, b *workload) int {
-		return cmp.Or(ranks[a.kind]-ranks[b.kind], strings.Compare(a.kind, b.kind), strings.Compare(a.name, b.name), strings.Compare(a.namespace, b.namespace),
-			strings.Compare(a.selection, b.selection))
-	})
+	slices.SortFunc(workloads, compareNameRanks)
 	byName := map[string]*workload{}
 	for _, found := range workloads {
 		name := found.formatName()
@@ -225,7 +222,7 @@ func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*w
 		}
 		found.serviceName = name
 		for suffixed := found.name; byName[found.serviceName] != nil; {
-			suffixed += "_" + strings.ToLower(found.kind) // Kubernetes allows no "_" in a name
+			suffixed += found.formatKindSuffix()
 			found.serviceName = found.qualifyName(suffixed)
 		}
 		byName[found.serviceName] = found

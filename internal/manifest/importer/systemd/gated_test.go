@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest/importer/systemd"
 	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // The units of these tests run this executable under the name lumen.
@@ -242,4 +244,24 @@ grep -aPq 'wait\x00--id' /proc/$pid/cmdline && echo $pid`).Output()
 	}
 	h.runCommand("systemctl", "stop", "web")
 	h.checkStates("inactive", "web") // it is failed after TimeoutStopSec=
+}
+
+// Each condition gets SIGKILL as soon as it runs. Without a ledger the unit gets no grant.
+func TestKnownUnitWhoseConditionsAreBothKilledRunsItsExecStartPre(t *testing.T) {
+	h := newGatedHost(t, map[string]string{"web.service": slowStart + "Restart=no\n"})
+	h.checkError(os.Remove(h.directory + "/etc/multi-user.target.wants/ledger.service"))
+	const dropInName = "web.service.d/lumen-wait.conf"
+	dropIn, err := os.ReadFile(h.directory + "/etc/" + dropInName)
+	h.checkError(err)
+	h.writeFiles(map[string]string{
+		"../kill-self": "#!/bin/sh\nkill -KILL $$\n",
+		dropInName:     regexp.MustCompile(`(?m)^(ExecCondition=[-+]*)\S+`).ReplaceAllString(string(dropIn), "${1}@ROOT@/kill-self"),
+	})
+	h.bootSystemd()
+	hasStarted := false
+	h.waitUntil("the start or the failure of web", func() bool {
+		hasStarted = len(h.readStarts()) > 0
+		return hasStarted || h.buildCommand("systemctl", "is-failed", "web").Run() == nil
+	})
+	testsupport.ExpectKnownIssue(t, hasStarted, "ExecStartPre= runs without a grant")
 }

@@ -1,0 +1,67 @@
+package plansync
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
+	"lumen.example/lumen.git/internal/testsupport"
+)
+
+func buildStatefulPod(node string) (kubernetes.Kind, kubernetes.Item) {
+	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-0", "ownerReferences": [{"kind": "StatefulSet", "name": "db"}]}, "spec": {"nodeName": %q}}`, node))
+}
+
+// P1
+func TestNewStatefulSetTakesNoServiceFromADeployment(t *testing.T) {
+	const note = "is named db_statefulset"
+	r := newShopRegion(t, "")
+	for range 2 {
+		r.PutItem(buildStatefulPod("n1"))
+		r.expectPlan("n1@a n2@b db(40 n1) db_statefulset(1 n1) web(1 n1 n2 >db)", note)
+		r.testCluster = newShopCluster() // a restart of the sync
+	}
+
+	r = newShopRegion(t, "")
+	r.testCluster = newShopCluster()
+	r.PutItem(buildStatefulPod("n2"))
+	for range 2 { // the second follows a round in which the Deployment has no pod
+		r.PutItem(buildPod("db", 1, "n1"))
+		r.expectPlan("n1@a n2@b db(1 n1) db_statefulset(1 n2) web(1 n1 n2 >db)", note)
+		r.DeleteItem(buildPod("db", 1, ""))
+		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
+	}
+}
+
+// putMailPods adds a pod for each of workloads to the namespace mail. Those but db have a soft edge to db.
+func (r *testRegion) putMailPods(workloads ...string) (last kubernetes.Item) {
+	r.PutItem(convertObject(kubernetes.KindNamespace, `{"metadata": {"name": "mail"}}`))
+	for _, workload := range workloads {
+		_, last = convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": %q, "namespace": "mail", "annotations": {"lumen.example/soft-depends-on": %q}},
+			"spec": {"nodeName": "n1"}}`, workload, map[bool]string{true: "db"}[workload != "db"]))
+		r.PutItem(kubernetes.KindPod, last)
+	}
+	return last
+}
+
+func newRegionWithoutSoftDependency(t *testing.T) *testRegion {
+	r := newShopRegion(t, "")
+	dependency := r.putMailPods("smtp", "db")
+	r.expectPlan("n1@a n2@b db(40 n1) db.mail(1 n1) smtp.mail(1 n1 ~db.mail) web(1 n1 n2 >db)")
+	r.DeleteItem(kubernetes.KindPod, dependency)
+	r.expectPlan("", "smtp.mail -> db: dropped")
+	return r
+}
+
+func TestSoftEdgeToAWorkloadWithoutAPodStaysInItsNamespace(t *testing.T) {
+	newRegionWithoutSoftDependency(t).expectPlan("n1@a n2@b db(40 n1) smtp.mail(1 n1) web(1 n1 n2 >db)", "smtp.mail -> db: dropped")
+}
+
+func TestKnownRestartedSyncBindsASoftEdgeToTheDefaultNamespace(t *testing.T) {
+	r := newRegionWithoutSoftDependency(t)
+	r.testCluster = newShopCluster()
+	r.putMailPods("smtp")
+	r.expectPlan("")
+	testsupport.ExpectKnownIssue(t, strings.Contains(formatDeclarations(r.active), "smtp.mail(1 n1 ~db)"), "the soft edge to db.mail, which has no pod, passes to db")
+}
