@@ -66,9 +66,10 @@ func (c *Core) GetCaller(id region.InstanceID) *Caller {
 }
 
 // FindCallerGrant returns the open grant that was released to a caller with the same service and ID.
+// An instance keeps its last caller ID after a change of its type.
 func (c *Core) FindCallerGrant(caller *Caller) (region.Grant, bool) {
 	for id, callerID := range c.callers.ids {
-		if local := c.grants[id]; callerID == caller.ID && local.Phase.IsOpen() && strings.EqualFold(c.getService(id).Name, caller.Service) {
+		if local := c.grants[id]; callerID == caller.ID && local.Phase.IsOpen() && c.isGated(id) && strings.EqualFold(c.getService(id).Name, caller.Service) {
 			return local.Grant, true
 		}
 	}
@@ -273,7 +274,7 @@ func (c *Core) ListDepartedGrants(now clock.Instant) (departed []region.Grant) {
 		switch {
 		case !exists:
 			continue
-		case !local.Phase.IsOpen() || local.Phase.IsReady() ||
+		case !local.Phase.IsOpen() || local.Phase.IsReady() || !c.isGated(id) ||
 			local.stoppedGeneration != local.Generation && slices.Contains(c.config.Plan.Machines[c.config.Machine].Instances, id):
 			local.departureTime = 0
 		case local.Phase.IsUnready() || local.departureTime != 0 && now >= local.departureTime:

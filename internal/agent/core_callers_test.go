@@ -8,6 +8,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
@@ -181,5 +182,23 @@ func TestUnreadyGrantWithAStopOrderDepartsBehindTheOpenGate(t *testing.T) {
 	a.expectLaunches(update)
 	if actual := a.ListDepartedGrants(a.now); len(actual) != 1 {
 		t.Fatalf("departed grants = %v, expected one", actual)
+	}
+}
+
+// P3
+func TestFormerCallerClosesNoGrantOfADaemon(t *testing.T) {
+	a := newGatedAgent(t)
+	a.AdoptCaller(app, "a")
+	a.getService(app).Type = manifest.TypeDaemon
+	a.expectLaunches(a.buildUpdate(1), 1)
+	if grant, isOpen := a.FindCallerGrant(a.addCaller("a")); isOpen || len(a.Flush(a.now).RepeatedCalls) > 0 {
+		t.Errorf("the former caller has the grant %v, expected none", grant)
+	}
+	a.ReportState(a.now, buildState(1, region.PhaseUnready))
+	update := a.buildUpdate(1)
+	update.Assignments[0].Stops, update.Assignments[0].Owner = update.Assignments[0].Grants, ledger.OwnerScheduler
+	a.expectLaunches(update)
+	if actual := a.ListDepartedGrants(a.now); len(actual) > 0 {
+		t.Errorf("departed grants = %v, expected none", actual)
 	}
 }

@@ -288,3 +288,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A pod with several host ports was listed at a port that it lacked](reading-pod-with-several-host-ports.md)
 - [A new StatefulSet or DaemonSet took the service of a Deployment](reading-new-controller-takes-service.md)
 - [A soft edge passed to the namespace default while its target had no pod](reading-soft-edge-changes-namespace.md)
+- [A former caller closed the grant of a daemon, which then ran twice](gated-97-former-caller-closes-daemon-grant.md)
+- [A pod that was replaced during a recovery kept its instance](gated-98-replaced-pod-stalls-recovery.md)
+- [A pod that was granted with an outdated probe was never ready](gated-99-unknown-revision-never-ready.md)

@@ -260,6 +260,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			}
 			a.applyVerdict(v)
 			a.finishRechecks()
+			a.noteDeletedPod()
 			if v.failure != nil && a.followPlanProbe() {
 				restartProbes()
 			}

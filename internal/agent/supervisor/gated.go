@@ -165,6 +165,14 @@ func (s *Supervisor) CloseDepartedGrant(grant region.Grant) {
 	}
 }
 
+// noteDeletedPod closes the grant of a deleted pod, for whose instance a successor may wait. Behind an open gate, transferRow does that.
+func (a *attempt) noteDeletedPod() {
+	isGateOpen := a.supervisor.config.IsGateOpen
+	if isGateOpen != nil && !isGateOpen() && a.isExternal() && !a.record.Phase.IsReady() && a.record.Caller.Sandbox.isRemoved() {
+		a.gated.exited.set()
+	}
+}
+
 // releaseCaller is launch for a gated instance.
 func (a *attempt) releaseCaller(ctx context.Context) (err error) {
 	a.tree.isChild = false

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -126,4 +127,33 @@ func TestRepeatedCallOfAnotherRevisionReturnsTheGrant(t *testing.T) {
 	caller.Revision = "old"
 	m.RepeatCall(firstGrant, caller, true)
 	m.expectPhases(region.PhaseReturned)
+}
+
+// G5
+func TestGrantOfADeletedPodClosesBeforeTheHandover(t *testing.T) {
+	t.Parallel()
+	m, _ := newGatedMachine(t)
+	m.settings.IsGateOpen = func() bool { return false }
+	m.reopen()
+	pod := CallerRecord{Service: "db", ID: "db-0", Sandbox: createSandbox(t)}
+	m.grantCaller(t, pod)
+	m.createFile("ready")
+	m.expectPhases(region.PhaseRunning)
+	requireSuccess(t, os.Remove(pod.Sandbox.Path))
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
+}
+
+// G5
+func TestPodThatWasNeverReadyGetsPlanProbeBehindOpenGate(t *testing.T) {
+	t.Parallel()
+	pod, port := listenAsPod(t, "db-0")
+	spec := newPodSpec(port)
+	spec.Probe.Port = 1
+	m := newTestMachine(t, spec)
+	m.settings.IsGateOpen = func() bool { return true }
+	m.reopen()
+	m.grantCaller(t, pod)
+	spec.Probe.Port = port
+	m.SetSpecs(map[region.InstanceID]Spec{0: spec})
+	m.expectPhases(region.PhaseRunning)
 }

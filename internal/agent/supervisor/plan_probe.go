@@ -1,5 +1,7 @@
 package supervisor
 
+import "lumen.example/lumen.git/internal/base/region"
+
 // Behind an open gate, the normal scheduler restarts an external instance under the same grant, so the
 // grant's probe can become outdated. The active plan then judges it, as it does an observed instance.
 
@@ -27,7 +29,8 @@ func (a *attempt) buildPlanProbe() *attempt {
 // followPlanProbe reports whether an unready instance has got another probe.
 func (a *attempt) followPlanProbe() bool {
 	isGateOpen := a.supervisor.config.IsGateOpen
-	if !a.isExternal() || !a.record.Phase.IsUnready() || isGateOpen == nil || !isGateOpen() {
+	isUnready := a.record.Phase.IsUnready() || a.record.Phase == region.PhaseStarting
+	if !a.isExternal() || !isUnready || isGateOpen == nil || !isGateOpen() {
 		return false
 	}
 	source := a.buildPlanProbe()
