@@ -97,13 +97,17 @@ func (s *State) supersedeOutage() {
 // restoreFormerOutage follows confirmations. It undoes supersedeOutage if that was only a restart of the ledger nodes.
 func (s *State) restoreFormerOutage() {
 	c := &s.chronology
-	if c.formerOutage.Index <= c.recovery.Index ||
-		s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index > c.formerOutage.Index }).isOutage() {
+	if !c.hasFormerOutage() || s.countLossesAfterFormerOutage().isOutage() {
 		return
 	}
 	c.outage, c.formerOutage = c.formerOutage, Moment{}
 	s.addRecentWaivers(s.formerWaivers)
 	s.formerWaivers = nil
+}
+
+func (s *State) countLossesAfterFormerOutage() lossCounts {
+	c := &s.chronology
+	return s.countLosses(c.outage.Index, func(_ *Machine, loss Moment) bool { return loss.Index > c.formerOutage.Index })
 }
 
 // repeatsColdStart reports whether most machines that the previous cold term start lost are still silent. The next one must not hide that loss.
@@ -141,9 +145,14 @@ func (s *State) HasControlsOfRecovery() bool {
 // beginRecovery ends what was decided for the previous recovery. restoreMinReadies and expireStops follow from RecoveryStart.
 func (s *State) beginRecovery(lossIndex region.LedgerIndex) {
 	c := &s.chronology
-	c.recovery, c.recoveryLossIndex = c.outage, lossIndex
+	outage, keptWaivers := c.outage, s.recentWaivers
+	// Until a survivor of the former outage reboots, the latest may be only a restart of the ledger nodes. It stays pending.
+	if c.hasFormerOutage() && s.countLossesAfterFormerOutage().rebooted == 0 {
+		outage, keptWaivers = c.formerOutage, slices.Concat(s.formerWaivers, s.recentWaivers)
+	}
+	c.recovery, c.recoveryLossIndex = outage, lossIndex
 	if s.stopRecords.regionIndex < c.recovery.Index {
 		s.stopRecords.regionIndex = 0
 	}
-	s.expireWaiversOfRecovery()
+	s.expireWaiversOfRecovery(keptWaivers)
 }

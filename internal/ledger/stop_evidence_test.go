@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"strings"
+	"slices"
 	"testing"
 )
 
@@ -93,5 +94,37 @@ func TestRestartOfTheLedgerAfterAPartialOutageEndsNoControl(t *testing.T) {
 			t.Errorf("after %d restarts min_ready = %d, waivers = %v and the recovery begins at %d; expected 1, one waiver and %d",
 				restartCount, minReady, l.recentWaivers, l.RecoveryStart().Index, outageIndex)
 		}
+	}
+}
+
+func TestControlsOutlastALedgerRestartUntilASurvivorReboots(t *testing.T) {
+	for _, hasPowerCut := range []bool{false, true} {
+		l := newRunningLedger(t, lifetimeRegion)
+		confirmSurvivors := func() {
+			l.confirmMachine(0, l.index)
+			l.confirmMachine(1, l.index)
+		}
+		requireControls := func(situation string, isExpected bool) {
+			t.Helper()
+			isLowered, isWaived := l.GetMinReady(l.findDatabase()) == 1, slices.Contains(l.waivers, WaivedByOperator)
+			if isLowered != isExpected || isWaived != isExpected {
+				t.Fatalf("%s: isLowered = %t and isWaived = %t, expected %t", situation, isLowered, isWaived, isExpected)
+			}
+		}
+		l.beginColdTerm()
+		confirmSurvivors()
+		l.submitDatabaseControl(ActionWaive, "app")
+		l.submitDatabaseControl(ActionSetMinReady, "db")
+		l.beginColdTerm()
+		l.rebootMachines(4)
+		requireControls("before the survivors are heard", true)
+		l.restart(l.plan)
+		if hasPowerCut {
+			l.rebootMachines(0, 1)
+		} else {
+			confirmSurvivors()
+		}
+		l.rebootMachines(2, 3)
+		requireControls("after all machines have returned", !hasPowerCut)
 	}
 }

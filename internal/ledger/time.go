@@ -31,6 +31,8 @@ type chronology struct {
 
 func (c *chronology) hasPendingOutage() bool { return c.outage.Index > c.recovery.Index }
 
+func (c *chronology) hasFormerOutage() bool { return c.formerOutage.Index > c.recovery.Index }
+
 // Time returns the ledger time of the last entry. Each leader continues the time of its predecessor on its own
 // monotonic clock, so all nodes agree on it. It does not advance while every ledger host is down.
 func (s *State) Time() time.Duration { return s.chronology.time }

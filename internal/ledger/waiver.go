@@ -111,10 +111,11 @@ func (s *State) addRecentWaivers(keys []edgeKey) {
 	s.recentWaivers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.recentWaivers, keys))))
 }
 
-// expireWaiversOfRecovery keeps only what operators have waived since the outage of the recovery that begins.
-func (s *State) expireWaiversOfRecovery() {
+// expireWaiversOfRecovery keeps only keptWaivers: what operators have waived since the outage of the recovery that begins.
+func (s *State) expireWaiversOfRecovery(keptWaivers []edgeKey) {
+	keptWaivers = slices.Sorted(slices.Values(keptWaivers))
 	for id, cause := range s.waivers {
-		if _, isRecent := slices.BinarySearch(s.recentWaivers, s.getEdgeKey(plan.EdgeID(id))); cause != WaivedByOperator || !isRecent {
+		if _, isRecent := slices.BinarySearch(keptWaivers, s.getEdgeKey(plan.EdgeID(id))); cause != WaivedByOperator || !isRecent {
 			s.setWaiver(plan.EdgeID(id), NotWaived)
 		}
 	}

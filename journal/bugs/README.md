@@ -291,3 +291,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A former caller closed the grant of a daemon, which then ran twice](gated-97-former-caller-closes-daemon-grant.md)
 - [A pod that was replaced during a recovery kept its instance](gated-98-replaced-pod-stalls-recovery.md)
 - [A pod that was granted with an outdated probe was never ready](gated-99-unknown-revision-never-ready.md)
+- [A boot during a restart of the ledger ended controls](ledger-87-boot-before-the-survivors.md)
