@@ -76,6 +76,7 @@ type liveness struct {
 	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
 	hasDeferred bool
 	transfer    transferWait
+	overload    overload
 
 	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
 	// One that can send and not receive would else hold the watermark back, and collect grants.
@@ -120,6 +121,10 @@ func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.Ma
 	if !l.state.ReadySet().IsConfirmed(machine) {
 		return
 	}
+	isNew := silence > feed.BurstInterval // a relay repeats a heartbeat until it is echoed
+	if isNew && now.Sub(seen.since) > lateHeartbeatGap+l.lag && l.state.GetMachine(machine).Status == ledger.StatusHeard {
+		l.overload.noteLateHeartbeat(now, l.state.Plan().GetRelayGroup(machine), len(l.machines))
+	}
 	if max(silence, arrivalGap) > l.timeout {
 		if !l.isDraining(seen) {
 			seen.silenceBegin = aliveTime
@@ -128,7 +133,7 @@ func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.Ma
 		seen.silenceIndex = l.state.Index()
 	}
 	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
-	if !awaitsCommit || silence <= l.timeout+l.peakLag {
+	if !awaitsCommit || silence <= l.timeout+l.peakLag+l.overload.getPostponement(now, seen.since) {
 		seen.since = max(seen.since, contactTime)
 	}
 }
@@ -284,7 +289,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			l.expiryTime, next = min(l.expiryTime, proofLimit), min(next, proofLimit)
 		}
 		switch {
-		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag) && len(batch.Suspensions) < maxBatchSuspensions:
+		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag+l.overload.getPostponement(now, seen.since)) && len(batch.Suspensions) < maxBatchSuspensions:
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
 			l.hasDeferred = l.hasDeferred || now >= expiryTime
