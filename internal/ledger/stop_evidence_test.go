@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 )
 

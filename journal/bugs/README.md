@@ -292,3 +292,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A pod that was replaced during a recovery kept its instance](gated-98-replaced-pod-stalls-recovery.md)
 - [A pod that was granted with an outdated probe was never ready](gated-99-unknown-revision-never-ready.md)
 - [A boot during a restart of the ledger ended controls](ledger-87-boot-before-the-survivors.md)
+- [`recover` took intact logs for damaged when `$TMPDIR` was full](repair-30-recover-without-temporary-space.md)
+- [An installed `ca.pem` was never corrected](repair-31-installed-roots-are-not-corrected.md)
+- [A power cut after `rotate-ca finish` restored the retired CA](repair-32-power-cut-restores-the-retired-ca.md)
+- [`recover` refused the present CA in a dark region](repair-33-recover-refuses-the-present-ca.md)
+- [An unquoted `1,200.00` was read as 1](connectors-34-two-misread-csv-files.md)

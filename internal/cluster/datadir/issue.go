@@ -58,8 +58,13 @@ func CreateSuccessorAuthority(directory, predecessorDirectory string) error {
 
 // RemoveFormerAuthority removes the key and the certificate of its predecessor from the directory of a CA.
 func RemoveFormerAuthority(directory string) error {
+	opened, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
 	if err := os.RemoveAll(filepath.Join(directory, formerAuthorityDirectory)); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(directory, pki.CAFile))
+	return errors.Join(os.RemoveAll(filepath.Join(directory, pki.CAFile)), opened.Sync())
 }

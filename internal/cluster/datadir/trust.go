@@ -39,20 +39,26 @@ func (d *Directory) ReadRevocations() (pki.Trust, error) {
 // fails. The index is written last, so that an interrupted call is repeated.
 func (d *Directory) ApplyTrust(trust pki.Trust) error {
 	d.Credentials.Revoke(trust.Revocations...)
-	if trust.RootsPEM != "" {
-		roots, err := pki.ParseRoots([]byte(trust.RootsPEM))
-		if err == nil {
-			err = d.Credentials.ReplaceRoots(roots, func() error { return d.writeRoots([]byte(trust.RootsPEM)) })
-		}
-		if err != nil {
-			return err
-		}
+	if err := d.ApplyRoots(trust.RootsPEM); err != nil {
+		return err
 	}
 	encoded, err := EncodeRevocations(trust.Index, d.Credentials.ListRevocations())
 	if err != nil {
 		return err
 	}
 	return d.replaceFileAndCopy(RevocationsFile, encoded)
+}
+
+// ApplyRoots syncs and uses the CAs in rootsPEM, unless that is empty or they are in use.
+func (d *Directory) ApplyRoots(rootsPEM string) error {
+	if rootsPEM == "" {
+		return nil
+	}
+	roots, err := pki.ParseRoots([]byte(rootsPEM))
+	if err != nil {
+		return err
+	}
+	return d.Credentials.ReplaceRoots(roots, func() error { return d.writeRoots([]byte(rootsPEM)) })
 }
 
 // EncodeRevocations returns the content of RevocationsFile. With index 0, its host adopts whatever trust the ledger holds.

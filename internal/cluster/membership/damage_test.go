@@ -122,3 +122,19 @@ func TestRevocationTakesEffectDuringHungWrite(t *testing.T) {
 	store.mutex.Unlock()
 	requireNoError(t, <-result)
 }
+
+func TestInstalledRootsAreCorrectedAtTheStoredIndex(t *testing.T) {
+	former, err := pki.NewAuthority("test")
+	requireNoError(t, err)
+	successor, err := former.NewSuccessor()
+	requireNoError(t, err)
+	directory := openDirectory(t, t.TempDir())
+	for startCount := range 2 {
+		directory.Credentials, err = former.IssueCredentials(pki.NewAgentIdentity("m0", 0))
+		requireNoError(t, err)
+		requireNoError(t, OpenTrustStore(directory, discardLogger).Adopt(pki.Trust{Index: 1, RootsPEM: string(successor.RootsPEM)}))
+		if names := directory.Credentials.Roots().Names(); len(names) != 2 {
+			t.Errorf("after %d earlier starts the CAs are %q, expected both of the ledger", startCount, names)
+		}
+	}
+}

@@ -44,6 +44,9 @@ func (s *TrustStore) Adopt(trust pki.Trust) error {
 	defer s.mutex.Unlock()
 	// Revocations only accumulate, so a trust with another one is newer, whatever a damaged index says.
 	if trust.Index <= s.stored.Index && len(s.stored.ListMissing(trust.Revocations)) == 0 {
+		if trust.Index == s.stored.Index { // an operator may have installed another pki.CAFile
+			return s.directory.ApplyRoots(trust.RootsPEM)
+		}
 		return nil
 	}
 	if err := s.directory.ApplyTrust(trust); err != nil {

@@ -26,11 +26,17 @@ func (r *Recovery) listStoredAuthorities() []string {
 	return nil
 }
 
-// checkAuthority refuses a retired CA. One that the sources lack may instead be newer than they are, which the agents then show.
+// checkAuthority refuses a retired CA. One that the sources lack may instead be newer than they are. That is
+// certain if they have the first CA, and else the agents show it.
 func (r *Recovery) checkAuthority(authority *pki.Authority) error {
 	names, answerCount := r.listStoredAuthorities(), len(r.survey.AnsweringMachines)
-	isNewer := authority.IsSuccessor() && answerCount > r.survey.RefusalCount
-	if names != nil && !slices.Contains(names, authority.Name()) && !isNewer || r.survey.RefusalCount > answerCount {
+	isNewer := authority.IsSuccessor() && (answerCount > r.survey.RefusalCount || slices.Contains(names, pki.FirstAuthorityName))
+	mayBeRetired := names != nil && !slices.Contains(names, authority.Name()) && !isNewer
+	if mayBeRetired && authority.IsSuccessor() && r.survey.RefusalCount == 0 {
+		return fmt.Errorf("the --from directories do not trust the CA %q in %s, and no agent answers; if it is that of the last rotation, start a machine to confirm it",
+			authority.Name(), r.AuthorityDirectory)
+	}
+	if mayBeRetired || r.survey.RefusalCount > answerCount {
 		return fmt.Errorf("the cluster does not trust the CA %q in %s; pass the CA of the last rotation as --ca", authority.Name(), r.AuthorityDirectory)
 	}
 	return nil

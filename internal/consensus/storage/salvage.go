@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
@@ -33,7 +34,7 @@ func Salvage(directory string) (stores []Remains, err error) {
 		if _, err := fmt.Sscanf(entry.Name(), damagedPattern, new(int)); err == nil || entry.Name() == storeName {
 			remains := Remains{Path: filepath.Join(directory, entry.Name())}
 			remains.Err = errors.Join(remains.readLog(), remains.readSnapshot())
-			if errors.Is(remains.Err, diskformat.ErrVersion) {
+			if errors.Is(remains.Err, diskformat.ErrVersion) || isHostError(remains.Err) {
 				return nil, fmt.Errorf("%s: %w", remains.Path, remains.Err)
 			}
 			stores = append(stores, remains)
@@ -42,15 +43,24 @@ func Salvage(directory string) (stores []Remains, err error) {
 	return stores, err
 }
 
+var errTemporaryDirectory = errors.New("create a directory in $TMPDIR")
+
+// isHostError reports whether err says nothing about the store, whose restrictions a recovery would then drop without need.
+func isHostError(err error) bool {
+	return slices.ContainsFunc(
+		[]error{errTemporaryDirectory, fs.ErrPermission, syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM},
+		func(cause error) bool { return errors.Is(err, cause) })
+}
+
 // readLog opens a copy, because Pebble rewrites the files of a database that it opens.
 func (r *Remains) readLog() error {
 	copyPath, err := os.MkdirTemp("", "lumen-salvage-")
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errTemporaryDirectory, err)
 	}
 	defer os.RemoveAll(copyPath)
 	if err := os.CopyFS(copyPath, os.DirFS(filepath.Join(r.Path, logName))); err != nil {
-		return fmt.Errorf("copy the log: %w", err)
+		return fmt.Errorf("copy the log to $TMPDIR: %w", err)
 	}
 	log, state, err := openPebbleLog(PrivateFileSystem, copyPath, func(error) error { return nil })
 	if err != nil {

@@ -68,7 +68,11 @@ func areBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells
 // mayBeSplitNumber takes two adjacent cells of a row with an empty excess. If every row has that, only the form 1,200 is ambiguous.
 func (h tableHeader) mayBeSplitNumber(left, right string) bool {
 	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
-	return h.delimiter == ',' && isDigits(left) && isDigits(right) && (hasThousandsSeparator(left+","+right) || !h.hasTrailingDelimiters())
+	right, fraction, hasFraction := strings.Cut(right, ".")
+	if hasFraction && !isDigits(fraction) { // such as an address
+		return false
+	}
+	return h.delimiter == ',' && isDigits(left) && isDigits(right) && (hasThousandsSeparator(left+","+right) || !hasFraction && !h.hasTrailingDelimiters())
 }
 
 // checkCellCount rejects a row whose number of cells shows that its values are in other columns than intended.

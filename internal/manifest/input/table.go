@@ -58,7 +58,7 @@ func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row R
 	if !ok {
 		return false
 	}
-	if !bytes.Contains(bytes.TrimSpace(text), []byte("\n")) {
+	if !hasUnquotedLineFeed(bytes.TrimSpace(text)) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n")) // Excel's "CSV (Macintosh)"
 	}
 	header, ok := file.findHeader(text, columns)
@@ -67,6 +67,17 @@ func ReadTable(path string, errors *ErrorList, columns Columns, visit func(row R
 	}
 	file.delimiter = header.delimiter
 	return file.readRows(text[header.endOffset:], header, columns, visit)
+}
+
+func hasUnquotedLineFeed(text []byte) bool {
+	isQuoted := false
+	for part := range bytes.SplitSeq(text, []byte(`"`)) {
+		if !isQuoted && bytes.ContainsRune(part, '\n') {
+			return true
+		}
+		isQuoted = !isQuoted
+	}
+	return false
 }
 
 var errRowTooLarge = fmt.Errorf("row exceeds the limit of %d MiB, or lacks a closing quote", maxRowBytes>>20)

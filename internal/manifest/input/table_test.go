@@ -35,6 +35,7 @@ func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
 		"extra column":      "name,remarks,idle_watts,port\na,new rack,1.5,80\nb,,2,\n",
 		"carriage returns":  "name,idle_watts,port\ra,1.5,80\rb,2,\r",
 		"CR, and a last LF": "name,idle_watts,port,note\ra,1.5,80,x\rb,2,,y\n",
+		"CR, and a cell LF": "name,idle_watts,port,note\ra,1.5,80,\"new\ndisk\"\rb,2,,\r",
 		"last delimiter":    "name,idle_watts,port\na,1.5,80,\nb,2,,\n",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,6 +126,7 @@ func TestMisplacedRowsAndCellsAreRefused(t *testing.T) {
 		"name,vendor,model,idle_watts,port\na,\",\",600,4\n":                          ":2: two quotes join column 2",
 		"name,idle_watts,port\na,150,4,\nb,150,\n":                                    ":2: the row has more cells than the header, so 150,4",
 		"name,idle_watts,port\na,1,200,\n":                                            ":2: the row has more cells than the header, so 1,200",
+		"name,idle_watts,port\na,1,200.00,\n":                                         ":2: the row has more cells than the header, so 1,200.00",
 	} {
 		_, err := readTable(t, content)
 		inputtest.CheckErrors(t, err, expected)

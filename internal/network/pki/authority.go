@@ -68,9 +68,12 @@ type keyGenerator func() (crypto.Signer, error)
 // than Ed25519's (journal/tls-handshake.md).
 func generateP256Key() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
+// FirstAuthorityName is the name of the CA that precedes every rotation.
+const FirstAuthorityName = "Lumen CA"
+
 // NewAuthority creates the CA of a new cluster.
 func NewAuthority(regionName string) (*Authority, error) {
-	return newAuthority(pkix.Name{CommonName: "Lumen CA", Organization: []string{regionName}}, generateP256Key)
+	return newAuthority(pkix.Name{CommonName: FirstAuthorityName, Organization: []string{regionName}}, generateP256Key)
 }
 
 // NewSuccessor creates the next CA of the same cluster. Its RootsPEM includes a.
