@@ -59,6 +59,8 @@ power_on() {
 cut_power() {
   local pid first_pids=()
   for pid in "${machine_pids[@]}"; do first_pids+=($(<"/proc/$pid/task/$pid/children")); done
+  # Orphaned TCP sockets keep a network namespace alive, and it would answer ARP for the address of the next boot.
+  for pid in "${machine_pids[@]}"; do ip link delete "port-$pid"; done
   kill -KILL "${first_pids[@]}"
   wait "${machine_pids[@]}" 2>/dev/null || true
   machine_pids=()
