@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""The application of power-cut.sh: 36 workloads in 6 levels, with 48 pods.
+"""The application of power-cut.sh: 36 workloads in 6 levels, with 48 pods. $LEVEL_COUNT and $LEVEL_WIDTH change its size.
 
 application.py level N               prints the workloads of one level, for kubectl apply
 application.py measure EVENTS START  prints a run's figures; exits with 1 until every pod is ready
+application.py check EVENTS PODS NODE...  checks the recovery of NODEs; PODS is kubectl's list from before their outage
 """
 import json
+import os
 import sys
 
-LEVEL_COUNT, WIDTH = 6, 6
+LEVEL_COUNT, WIDTH = int(os.environ.get("LEVEL_COUNT", 6)), int(os.environ.get("LEVEL_WIDTH", 6))
 WORKLOADS = {
     f"l{level}-{index}": {
         "level": level,
@@ -72,8 +74,40 @@ def measure_run(path, start_time):
     print(f"{first_seconds:.1f},{serving_seconds:.1f},{complete_seconds:.1f},{start_count - len(ready_pods)},{peak_count},{early_count}")
 
 
+def check_recovery(events_path, pods_path, lost_nodes):
+    """Exits with 1 unless each pod of lost_nodes started once, after its dependencies and within $start_limit, and no other pod started."""
+    with open(pods_path) as file:
+        pods = json.load(file)["items"]
+    lost_pods = sorted(pod["metadata"]["name"] for pod in pods if pod["spec"]["nodeName"] in lost_nodes)
+    surviving_workloads = {pod["metadata"]["labels"]["app"] for pod in pods if pod["spec"]["nodeName"] not in lost_nodes}
+    ready_workloads, starting_pods, started_pods = set(), set(), []
+    peak_count = edge_count = 0
+    with open(events_path) as events:
+        for line in events:
+            _, kind, name, pod = line.split()
+            if kind == "start":
+                lost_dependencies = set(WORKLOADS[name]["dependencies"]) - surviving_workloads
+                if not lost_dependencies <= ready_workloads:
+                    sys.exit(f"{pod} started before {sorted(lost_dependencies - ready_workloads)}")
+                starting_pods.add(pod)
+                started_pods.append(pod)
+                peak_count, edge_count = max(peak_count, len(starting_pods)), edge_count + len(lost_dependencies)
+            elif kind == "ready":
+                starting_pods.remove(pod)
+                ready_workloads.add(name)
+    if sorted(started_pods) != lost_pods or starting_pods:
+        sys.exit(f"started {sorted(started_pods)}, expected {lost_pods}; not ready: {sorted(starting_pods)}")
+    if peak_count > int(os.environ["start_limit"]):
+        sys.exit(f"{peak_count} concurrent starts, expected at most {os.environ['start_limit']}")
+    if edge_count == 0:
+        sys.exit(f"no dependency ran only on {lost_nodes}, so the order is untested")
+    print(f"# {len(started_pods)} pods started once, {edge_count} edges in order, peak of {peak_count} concurrent starts")
+
+
 if sys.argv[1] == "level":
     items = [build_object(name, workload) for name, workload in WORKLOADS.items() if workload["level"] == int(sys.argv[2])]
     json.dump({"apiVersion": "v1", "kind": "List", "items": items}, sys.stdout)
+elif sys.argv[1] == "check":
+    check_recovery(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:
     measure_run(sys.argv[2], float(sys.argv[3]))

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Becomes one program of Kubernetes on a machine of power-cut.sh.
+# Becomes one program of Kubernetes on a machine of power-cut.sh or life-cycle.sh.
 #
 # Usage: component.sh WORK_DIRECTORY ADDRESS NAME
 set -euo pipefail
@@ -14,7 +14,8 @@ apiserver)
     --feature-gates MutatingAdmissionPolicy=true --runtime-config admissionregistration.k8s.io/v1beta1=true
   ;;
 controller-manager)
-  exec kube-controller-manager --kubeconfig "$work/kubeconfig" --leader-elect=false --flex-volume-plugin-dir /var/lib/volume-plugins
+  exec kube-controller-manager --kubeconfig "$work/kubeconfig" --leader-elect=false --flex-volume-plugin-dir /var/lib/volume-plugins \
+    --service-account-private-key-file "$work/api.key"
   ;;
 scheduler) exec kube-scheduler --kubeconfig "$work/kubeconfig" --leader-elect=false ;;
 containerd) exec containerd --config "$work/containerd.toml" ;;
