@@ -19,7 +19,8 @@ type directoryAssigner struct {
 func (s *Successor) ListAmbiguousPortChanges() []Move { return s.ambiguousPortChanges }
 
 // assignDirectories needs the derived fields of the next plan. An added instance gets the first free directory of
-// these: that of its process, of its move to another port, of a restored version, of a port change, and of its row.
+// these: that of its process, of its move to another port, of its former port on the machine
+// to which it moves, of a restored version, of a port change, and of its row.
 func (s *Successor) assignDirectories() {
 	active, p := s.active, s.next
 	p.directoryOwners = s.carryRowPairs(active.directoryOwners)
@@ -37,6 +38,11 @@ func (s *Successor) assignDirectories() {
 		isRelocated[move.Origin], isRelocated[move.Destination] = true, true
 		if row := p.Instances[move.Destination]; row.Machine == p.Instances[move.Origin].Machine && s.passesDirectories(row.Service) {
 			a.tryAssign(move.Destination, active.GetDirectoryOwner(move.Origin))
+		}
+	}
+	for _, move := range s.movesToNewRows {
+		for _, id := range s.listFormerRows(move.Origin, p.Instances[move.Destination].Machine) {
+			a.tryAssign(move.Destination, active.GetDirectoryOwner(id))
 		}
 	}
 	for _, id := range added {

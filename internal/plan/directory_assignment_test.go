@@ -61,7 +61,8 @@ func (h *planHistory) compileManifest(placements string) *plan.Plan {
 	service := manifest.Service{Name: "db", Policy: manifest.NewPolicy(), Instances: column.Map(strings.Fields(placements), h.parsePlacement)}
 	service.Replace = h.replace
 	return plan.Compile(&manifest.Manifest{
-		Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: []manifest.Machine{{Name: "m0"}, {Name: "m1"}, {Name: "m2"}, {Name: "m3"}}, Services: []manifest.Service{service},
+		Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: []manifest.Machine{{Name: "m0"}, {Name: "m1"}, {Name: "m2"}, {Name: "m3"}, {Name: "m4"}},
+		Services: []manifest.Service{service},
 	})
 }
 

@@ -201,6 +201,16 @@ func (s *Successor) findFormerRow(placement Placement, isTaken map[region.Instan
 	return noInstance
 }
 
+// listFormerRows returns the rows without a process in which the instance id has left data on machine, at any port.
+func (s *Successor) listFormerRows(id region.InstanceID, machine region.MachineID) (rows []region.InstanceID) {
+	for _, row := range s.active.ListHostedInstances(machine)[len(s.active.Machines[machine].Instances):] {
+		if s.active.findPresentRow(row) == id && s.active.GetService(id).mayHaveData() && !s.hasProcess(row) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
 func (p *Plan) decodeLaterRows(message *lumenpb.EncodedPlan) (err error) {
 	p.hasLaterRows, p.hasUntracedRows = message.GetHasLaterRows(), message.GetHasUntracedRows()
 	p.laterRows, err = p.decodeRowPairs("former rows", message.GetFormerRows(), message.GetLaterRows())

@@ -47,6 +47,7 @@ func (s *Successor) MoveAll(placements []Placement) {
 	var duplicates []region.InstanceID // the reuse of one would give its directory to a moved instance
 	for _, placement := range placements {
 		duplicates = append(duplicates, s.active.listRemovedDuplicates(s.active.buildMovedRow(placement))...)
+		duplicates = append(duplicates, s.listFormerRows(placement.ID, placement.Machine)...)
 		moved, destination := s.active.Instances[placement.ID], origins[placement.ID]
 		if s.active.GetPlacement(destination) != placement.Instance {
 			destination = s.findFormerRow(placement, isTaken)

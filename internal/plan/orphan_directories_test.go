@@ -64,6 +64,17 @@ func TestMoveAfterARollbackReturnsToItsDirectory(t *testing.T) {
 	h.expectDirectories("m3-5-0 m2-5-0")
 }
 
+func TestMoveBackAtAnotherPortReturnsToItsDirectory(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5")
+	h.moveInstance(0, "m2:6")
+	h.moveInstance(0, "m1:6")
+	h.expectDirectories("m1-5-0")
+	h.expectUncertainNames("db-6-0") // to which an operator may have copied newer data
+	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[0]) })
+	h.expectDirectories("m1-5-0")
+}
+
 func TestMoveToAnExpiredOrphanDirectoryIsUncertain(t *testing.T) {
 	h := planHistory{t: t, reclaimsRows: true}
 	h.applyManifests("m1:5 m2:5", "m1:5")
@@ -104,8 +115,7 @@ func TestMovesKeepEachDirectoryWithOneInstance(t *testing.T) {
 			case len(placements) == 2:
 				placements, identities, firstVersion = slices.Delete(placements, index, index+1), slices.Delete(identities, index, index+1), len(h.versions)
 			default: // a manifest adds the instance at an unused port, so that it does not declare a former one again
-				origin := free[(slices.Index(free, destination)+1)%len(free)]
-				h.applyManifests(fmt.Sprint(placements[0], " ", origin, step))
+				h.applyManifests(fmt.Sprint(placements[0], " m4:", step+1))
 				h.moveInstance(1, destination)
 				placements, identities, firstVersion = append(placements, destination), append(identities, step+2), len(h.versions)
 			}

@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// UncertainMove is a move to a new data directory, on a machine of whose directories the plan may lack a record.
+// UncertainMove is a move to a new row whose data directory the plan alone does not show to be right.
 type UncertainMove struct {
 	Move
 	DirectoryName string // that Destination gets
@@ -22,17 +22,18 @@ func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 	active, p := s.active, s.next
 	lacksOrphans := len(s.movesToNewRows) > 0 && active.lacksOrphanDirectories()
 	for _, move := range s.movesToNewRows {
-		if !p.GetService(move.Destination).mayHaveData() || p.GetDirectoryOwner(move.Destination) != move.Destination {
+		placement, owner := p.getRowPlacement(move.Destination), p.GetDirectoryOwner(move.Destination)
+		if !p.Services[placement.Service].mayHaveData() || placement.Machine == active.Instances[move.Origin].Machine {
 			continue
 		}
-		placement := p.getRowPlacement(move.Destination)
-		uncertain := UncertainMove{Move: move}
+		ownerPlacement := p.getRowPlacement(owner)
+		number := slices.Index(slices.Sorted(slices.Values(p.listDuplicates(ownerPlacement))), owner)
+		uncertain := UncertainMove{Move: move, DirectoryName: p.formatDirectory(dataDirectory{placement: ownerPlacement, number: number})}
 		for _, directory := range p.listMachineDirectories(placement.Service, placement.Machine) {
-			name, hasSamePort := p.formatDirectory(directory), directory.placement == placement
-			if directory.user == move.Destination && hasSamePort {
-				uncertain.DirectoryName = name
-			}
-			if directory.user == move.Destination && lacksOrphans || directory.user == noInstance && hasSamePort && p.hasUntracedRows {
+			name := p.formatDirectory(directory)
+			isUntraced := directory.user == noInstance && directory.placement == placement && p.hasUntracedRows
+			mayBeUsed := lacksOrphans && owner == move.Destination
+			if isUntraced || directory.user == move.Destination && (name != uncertain.DirectoryName || mayBeUsed) {
 				uncertain.UncertainNames = append(uncertain.UncertainNames, name)
 			}
 		}

@@ -297,3 +297,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A power cut after `rotate-ca finish` restored the retired CA](repair-32-power-cut-restores-the-retired-ca.md)
 - [`recover` refused the present CA in a dark region](repair-33-recover-refuses-the-present-ca.md)
 - [An unquoted `1,200.00` was read as 1](connectors-34-two-misread-csv-files.md)
+- [A return with another port lost the data directory](plans-64-return-with-other-port.md)
