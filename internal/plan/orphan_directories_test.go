@@ -104,7 +104,11 @@ func TestMovesKeepEachDirectoryWithOneInstance(t *testing.T) {
 				users[name], directories[key] = identities[index], name
 			}
 			index, destination := rapid.IntRange(0, len(placements)-1).Draw(r, "index"), rapid.SampledFrom(free).Draw(r, "destination")
-			switch kind := rapid.SampledFrom([]string{"move", "move", "rollback", "resize"}).Draw(r, "kind"); {
+			kind := rapid.SampledFrom([]string{"move", "move", "rollback", "resize"}).Draw(r, "kind")
+			if kind == "resize" { // in a manifest, the origin of a restored move would mean the moved instance
+				h.applyManifests(strings.Join(placements, " "))
+			}
+			switch {
 			case kind == "move":
 				h.moveInstance(index, destination)
 				placements[index] = destination
