@@ -298,3 +298,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [`recover` refused the present CA in a dark region](repair-33-recover-refuses-the-present-ca.md)
 - [An unquoted `1,200.00` was read as 1](connectors-34-two-misread-csv-files.md)
 - [A return with another port lost the data directory](plans-64-return-with-other-port.md)
+- [`recover` took a damaged write-ahead log for a complete one](repair-34-recover-misses-damaged-write-ahead-log.md)

@@ -124,8 +124,11 @@ func (r *Recovery) adoptPlan(stored *ledger.StoredPlan) error {
 	return nil
 }
 
-// lacksEntries reports whether lostState certainly precedes the end of the lost ledger.
+// lacksEntries reports whether lostState precedes the end of the lost ledger, or is only where a damaged log ends.
 func (r *Recovery) lacksEntries() bool {
-	return r.lostState.Term() == 0 && r.lostState.Index().Epoch() == 0 || len(r.partialStates) > 0 ||
+	hasIntactLog := slices.ContainsFunc(r.logs, func(stored consensus.StoredLog) bool {
+		return stored.Damage == nil && stored.GetLastIndex() >= r.lostState.Index()
+	})
+	return !hasIntactLog || r.lostState.Term() == 0 && r.lostState.Index().Epoch() == 0 || len(r.partialStates) > 0 ||
 		r.lostState.Plan().Revision != r.plan.Revision || r.survey.PlanVersion > r.plan.Revision.Version()
 }

@@ -67,7 +67,7 @@ func (r *Remains) readLog() error {
 		return err
 	}
 	r.State = state
-	return log.close()
+	return errors.Join(log.checkSyncedBatches(PrivateFileSystem, filepath.Join(r.Path, watermarkName)), log.close())
 }
 
 func (r *Remains) readSnapshot() error {

@@ -14,23 +14,30 @@ import (
 const watermarkName = "watermark"
 
 // checkWatermark fails if the log has lost a synced batch, and otherwise opens the file for writing.
-func (d *Disk) checkWatermark() error {
+func (d *Disk) checkWatermark() (err error) {
 	path := d.getPath(watermarkName)
-	body, err := ReadChecksummedFile(d.fileSystem, path)
+	if err = d.checkSyncedBatches(d.fileSystem, path); err == nil {
+		d.watermark, err = d.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	return err
+}
+
+// checkSyncedBatches fails if the log ends before the watermark in path.
+func (l *pebbleLog) checkSyncedBatches(fileSystem vfs.FS, path string) error {
+	body, err := ReadChecksummedFile(fileSystem, path)
 	if err != nil && !IsDamage(err) {
 		return err
 	}
 	watermark, _ := strconv.ParseUint(string(body), 10, 64) // 0 without a readable file
-	sequenceNumber, err := d.probeSequenceNumber()
+	sequenceNumber, err := l.probeSequenceNumber()
 	if err != nil {
 		return err
 	}
 	if sequenceNumber <= watermark {
 		return fmt.Errorf("the write-ahead log in %s has lost synced writes: it ends before sequence number %d, but %s records %d",
-			d.path, sequenceNumber, path, watermark)
+			l.path, sequenceNumber, path, watermark)
 	}
-	d.watermark, err = d.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return err
+	return nil
 }
 
 // Save implements Store.
