@@ -299,3 +299,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An unquoted `1,200.00` was read as 1](connectors-34-two-misread-csv-files.md)
 - [A return with another port lost the data directory](plans-64-return-with-other-port.md)
 - [`recover` took a damaged write-ahead log for a complete one](repair-34-recover-misses-damaged-write-ahead-log.md)
+- [A starting instance lost its probe to a new plan](agent-39-starting-instance-loses-its-probe.md)
+- [STOPPING=1 ended the probes after a withdrawn stop](agent-40-withdrawn-stop-ends-probes.md)
+- [A new Deployment took the service of a StatefulSet](connectors-45-former-controller-takes-service.md)

@@ -189,7 +189,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	if !r.Address.IsValid() { // an earlier release has saved the record
 		r.Address = a.supervisor.config.Address
 	}
-	if r.Phase.IsReady() && !isOneshot && (a.getNotification().StoppingAt != 0 || a.hasFormerAddress()) {
+	if r.Phase.IsReady() && !isOneshot && (a.isInAnnouncedStop() || a.hasFormerAddress()) {
 		r.Phase = r.computePhase(false)
 	}
 	a.noteInterruptedProbe()

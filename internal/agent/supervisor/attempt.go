@@ -18,6 +18,8 @@ import (
 const (
 	minStopRetryDelay = time.Second
 	maxStopRetryDelay = time.Minute
+
+	announcedStopPollInterval = time.Second
 )
 
 // A latch is a condition that becomes true once. Any goroutine may set it.
@@ -175,8 +177,13 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		probes.stop()
 		probes = a.startProbing(ctx)
 	}
-	stopAnnounced := a.stopAnnounced.done
-	var announcedStopEnded <-chan time.Time
+	stopAnnounced, hasAnnouncedStop := a.stopAnnounced.done, hasFired(a.stopAnnounced)
+	if a.isInAnnouncedStop() {
+		probes.stop() // no verdict may precede stopAnnounced
+	} else if hasAnnouncedStop {
+		stopAnnounced = newLatch().done
+	}
+	var announcedStopEnded, exitCheckDue <-chan time.Time
 
 	for {
 		var warmupEnded <-chan time.Time
@@ -219,9 +226,18 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			probes.stop()
 			probes, stopAnnounced = probing{stop: func() {}}, nil
 			a.withdrawReadiness()
-			if a.canStop() && !a.record.IsStopWithdrawn {
+			if a.record.IsStopWithdrawn {
+				exitCheckDue = time.After(announcedStopPollInterval)
+			} else if a.canStop() {
 				announcedStopEnded = startTimer(a.getNotification().StoppingAt.Add(a.spec.StopTimeout))
 			}
+		case <-exitCheckDue:
+			if a.isInAnnouncedStop() {
+				exitCheckDue = time.After(announcedStopPollInterval)
+				continue
+			}
+			stopAnnounced = newLatch().done // nil would skip rechecks
+			restartProbes()
 		case <-announcedStopEnded:
 			if deadline := a.extendDeadline(0); deadline > clock.Now() {
 				announcedStopEnded = startTimer(deadline)

@@ -148,7 +148,7 @@ func TestPodThatWasNeverReadyGetsPlanProbeBehindOpenGate(t *testing.T) {
 	t.Parallel()
 	pod, port := listenAsPod(t, "db-0")
 	spec := newPodSpec(port)
-	spec.Probe.Port = 1
+	pod.Revision, spec.Probe.Port = "new", 1
 	m := newTestMachine(t, spec)
 	m.settings.IsGateOpen = func() bool { return true }
 	m.reopen()
@@ -156,4 +156,22 @@ func TestPodThatWasNeverReadyGetsPlanProbeBehindOpenGate(t *testing.T) {
 	spec.Probe.Port = port
 	m.SetSpecs(map[region.InstanceID]Spec{0: spec})
 	m.expectPhases(region.PhaseRunning)
+}
+
+// AP1, P5
+func TestStartingInstanceKeepsItsProbeBehindOpenGate(t *testing.T) {
+	t.Parallel()
+	for _, serviceType := range []manifest.ServiceType{manifest.TypeExternal, manifest.TypeGated} {
+		spec := newPodSpec(1)
+		spec.Type = serviceType
+		m := newTestMachine(t, spec)
+		m.settings.IsGateOpen = func() bool { return true }
+		m.reopen()
+		starting := m.newAttempt(record{Generation: firstGrant.Generation, Phase: region.PhaseStarting})
+		spec.Probe.Port = 2
+		m.SetSpecs(map[region.InstanceID]Spec{0: spec})
+		if starting.followPlanProbe() {
+			t.Errorf("a starting %v instance got the probe of the new plan, expected that of its grant", serviceType)
+		}
+	}
 }

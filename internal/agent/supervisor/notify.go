@@ -94,6 +94,12 @@ func (a *attempt) getNotification() notifyState {
 	return notifyState{}
 }
 
+// isInAnnouncedStop reports whether STOPPING=1 applies. After a withdrawn stop, it does not
+// outlast the processes of the grant, because the normal scheduler may start a successor.
+func (a *attempt) isInAnnouncedStop() bool {
+	return a.getNotification().StoppingAt != 0 && (!a.record.IsStopWithdrawn || a.tree.mayHaveMembers())
+}
+
 // saveNotification lets the messages outlive the state holder that received them.
 func (a *attempt) saveNotification() {
 	if state := a.getNotification(); state != a.record.Notification {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -83,4 +84,29 @@ func TestRunningProbeProvesNothingAfterAWithdrawnStop(t *testing.T) {
 		return errors.Is(m.GetDiagnosis(0).ProbeFailure, errStateUnknown) || len(m.getPhases(firstGrant)) > 2
 	})
 	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
+}
+
+// HA1, P5
+func TestProbesResumeOnceAnAnnouncedAndWithdrawnStopHasEnded(t *testing.T) {
+	t.Parallel()
+	spec := newNotifySpec(t, "send READY=1", "await runs", "send STOPPING=1", "await saved", "exit")
+	spec.Type, spec.Command = manifest.TypeExternal, append([]string{"sh", "-c", `echo $PPID >wrapper; "$@" &`, "sh"}, spec.Command...)
+	_, spec.Port = listenAsPod(t, "successor")
+	m, withdrawStop := launchWithFailingStop(t, spec)
+	wrapperPID := parseNumbers([]string{m.readFile("wrapper")})[0]
+	waitUntil(t, "the exit of the wrapper", func() bool { return readSessionID(wrapperPID) < 0 })
+	m.expectPhases(region.PhaseRunning)
+	m.Stop(firstGrant)
+	m.mutex.Lock()
+	stopAnnounced := m.attempts[0].stopAnnounced
+	m.mutex.Unlock()
+	waitUntil(t, "STOPPING=1", func() bool { return hasFired(stopAnnounced) })
+	withdrawStop()
+	time.Sleep(announcedStopPollInterval * 3 / 2)
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
+	m.createFile("saved")
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseRunning)
+	m.reopenExpecting(region.PhaseRunning)
+	<-m.Recheck()
+	m.expectPhases()
 }

@@ -58,6 +58,16 @@ func (t *processTree) listMembers() ([]int, error) {
 	return appendDescendants(append(pids, marked[t.marker]...)), nil
 }
 
+// mayHaveMembers is true if a process of the tree is alive, or if the listing fails.
+func (t *processTree) mayHaveMembers() bool {
+	pids, err := t.listMembers()
+	if err != nil {
+		return true
+	}
+	members, err := identifyMembers(pids, t.contains)
+	return err != nil || len(members) > 0
+}
+
 // appendDescendants returns the sorted PIDs of the processes and their descendants.
 func appendDescendants(pids []int) []int {
 	isVisited := map[int]bool{}

@@ -9,8 +9,8 @@ import (
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
-func buildStatefulPod(node string) (kubernetes.Kind, kubernetes.Item) {
-	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-0", "ownerReferences": [{"kind": "StatefulSet", "name": "db"}]}, "spec": {"nodeName": %q}}`, node))
+func buildControlledPod(kind, node string) (kubernetes.Kind, kubernetes.Item) {
+	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-0", "ownerReferences": [{"kind": %q, "name": "db"}]}, "spec": {"nodeName": %q}}`, kind, node))
 }
 
 // P1
@@ -18,19 +18,27 @@ func TestNewStatefulSetTakesNoServiceFromADeployment(t *testing.T) {
 	const note = "is named db_statefulset"
 	r := newShopRegion(t, "")
 	for range 2 {
-		r.PutItem(buildStatefulPod("n1"))
+		r.PutItem(buildControlledPod("StatefulSet", "n1"))
 		r.expectPlan("n1@a n2@b db(40 n1) db_statefulset(1 n1) web(1 n1 n2 >db)", note)
 		r.testCluster = newShopCluster() // a restart of the sync
 	}
+}
 
-	r = newShopRegion(t, "")
-	r.testCluster = newShopCluster()
-	r.PutItem(buildStatefulPod("n2"))
-	for range 2 { // the second follows a round in which the Deployment has no pod
+// P1
+func TestFormerDeploymentRegainsItsServiceExceptFromAStatefulSet(t *testing.T) {
+	for kind, expected := range map[string]struct{ services, note string }{
+		"DaemonSet":   {"db(1 n1) db_daemonset(1 n2)", "is named db_daemonset"},
+		"StatefulSet": {"db(1 n2) db_replicaset(1 n1)", "is named db_replicaset"},
+	} {
+		r, suffixedName := newShopRegion(t, ""), "db_"+strings.ToLower(kind)
+		r.testCluster = newShopCluster()
+		r.PutItem(buildControlledPod(kind, "n2"))
 		r.PutItem(buildPod("db", 1, "n1"))
-		r.expectPlan("n1@a n2@b db(1 n1) db_statefulset(1 n2) web(1 n1 n2 >db)", note)
+		r.expectPlan("n1@a n2@b db(1 n1) "+suffixedName+"(1 n2) web(1 n1 n2 >db)", "is named "+suffixedName)
 		r.DeleteItem(buildPod("db", 1, ""))
 		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
+		r.PutItem(buildPod("db", 1, "n1"))
+		r.expectPlan("n1@a n2@b "+expected.services+" web(1 n1 n2 >db)", expected.note)
 	}
 }
 

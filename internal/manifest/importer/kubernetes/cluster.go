@@ -21,7 +21,7 @@ type Cluster struct {
 	pods             map[itemID]pod
 	// formerServices has, by serviceKey, the services without a placed pod that still have a pod or a dependent.
 	formerServices map[serviceKey]formerService
-	// nameHolders has the controller of each service of the plan. It outlasts that controller's pods while another has its name.
+	// nameHolders has the controller of each service of the plan. It outlasts that controller's pods while another, not a StatefulSet, has its name.
 	nameHolders map[string]workloadKey
 	// skippedWorkloads are those of the pending and terminating pods of a file.
 	skippedWorkloads []serviceKey

@@ -45,9 +45,11 @@ func (c *Cluster) markEstablishedWorkloads(imported *manifest.Import, workloads 
 	maps.DeleteFunc(c.nameHolders, func(name string, _ workloadKey) bool { return controllers[name] == nil })
 	for name, candidates := range controllers {
 		key, isKnown := c.nameHolders[name]
+		// A StatefulSet that has got the service never returns it, since data may be stored under its name.
+		canReplaceHolder := len(candidates) > 1 || candidates[0].kind == statefulSetKind
 		if imported.FindPreviousService(name) == nil {
 			key = slices.MinFunc(candidates, compareNameRanks).workloadKey
-		} else if !isKnown || len(candidates) > 1 && !slices.ContainsFunc(candidates, func(found *workload) bool { return found.workloadKey == key }) {
+		} else if !isKnown || canReplaceHolder && !slices.ContainsFunc(candidates, func(found *workload) bool { return found.workloadKey == key }) {
 			key = inferNameHolder(imported, candidates).workloadKey
 		}
 		c.nameHolders[name] = key
