@@ -154,13 +154,13 @@ func (o *Operator) callLeader(ctx context.Context, method, path string, body, re
 }
 
 func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Duration, method, path string, body, reply any) error {
-	var refusal error
+	var refusal error // of the last attempt that ctx did not interrupt
 	for {
 		status, err := o.GetLedgerStatus(ctx)
 		if err != nil && !isOverLimit(err) {
 			return errors.Join(fmt.Errorf("wait for a leader: %w", err), refusal)
 		}
-		refusal = cmp.Or(err, status.CheckCertificate())
+		attemptRefusal := cmp.Or(err, status.CheckCertificate())
 		config := o.config.Load()
 		if i := slices.IndexFunc(config.Nodes, func(node ConfigNode) bool { return node.Name == status.Leader }); i >= 0 {
 			callCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -169,6 +169,12 @@ func (o *Operator) callLeaderWithin(ctx context.Context, attemptTimeout time.Dur
 			if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.isTemporary() {
 				return err
 			}
+			if isOverLimit(err) {
+				attemptRefusal = err
+			}
+		}
+		if ctx.Err() == nil {
+			refusal = attemptRefusal
 		}
 		time.Sleep(retryInterval)
 	}

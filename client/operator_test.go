@@ -1,18 +1,25 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestStatusReportsARequestLimitAndNoOutage(t *testing.T) {
 	for _, limitedQuery := range []string{"progress=false", ""} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var refusalCount atomic.Int32
 		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.RawQuery == limitedQuery {
+				if refusalCount.Add(1) == 4 {
+					cancel()
+				}
 				writer.WriteHeader(http.StatusTooManyRequests)
 				return
 			}
@@ -24,6 +31,11 @@ func TestStatusReportsARequestLimitAndNoOutage(t *testing.T) {
 		if status, err := operator.GetStatus(t.Context()); !isOverLimit(err) {
 			t.Errorf("GetStatus() with a limit on the query %q = %+v, %v; expected status 429", limitedQuery, status, err)
 		}
+		refusalCount.Store(0)
+		if err := operator.callLeader(ctx, http.MethodPost, "/v1/controls", nil, &Receipt{}); !isOverLimit(err) {
+			t.Errorf("callLeader() with a limit on the query %q = %v; expected status 429", limitedQuery, err)
+		}
+		cancel()
 	}
 }
 

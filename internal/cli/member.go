@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 
@@ -42,6 +43,9 @@ func connectLeaderWithin(command *cobra.Command, defaultTimeout time.Duration, r
 		}
 		err := run(ctx, operator, arguments)
 		if errors.Is(err, context.DeadlineExceeded) {
+			if refusal, isResponse := errors.AsType[*client.Error](err); isResponse && refusal.StatusCode == http.StatusTooManyRequests {
+				return fmt.Errorf("a request limit lasted until --timeout %v: %w; this command is safe to repeat", *timeout, refusal)
+			}
 			return fmt.Errorf("no leader answered within --timeout %v; lumen status says why, and this command is safe to repeat", *timeout)
 		}
 		return err

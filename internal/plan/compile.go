@@ -39,11 +39,8 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 	p.Instances = make([]Instance, 0, instanceCount)
 	for id := range declared.Services {
 		service := &declared.Services[id]
-		p.Services[id] = Service{Name: service.Name, Policy: service.Policy, HasExecProbe: service.Launch.Probe.Kind == manifest.ProbeExec || service.Launch.Probe.Port != 0}
-		if service.Type != manifest.TypeGated { // a caller may have its own address
-			p.Services[id].ProbePort = service.Launch.Probe.Port
-		}
-		p.Services[id].MayIgnorePreemption = service.Type.HasOtherSupervisor() && len(service.Launch.StopCommand) == 0
+		p.Services[id] = Service{Name: service.Name, Policy: service.Policy}
+		p.Services[id].deriveLaunchFields(&service.Launch)
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}
@@ -56,4 +53,13 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 		panic(fmt.Sprintf("compile an invalid manifest: %v", err))
 	}
 	return p
+}
+
+// deriveLaunchFields sets the fields that depend on launch. s.Type must be set.
+func (s *Service) deriveLaunchFields(launch *manifest.Launch) {
+	s.HasExecProbe = launch.Probe.Kind == manifest.ProbeExec || launch.Probe.Port != 0
+	if s.Type != manifest.TypeGated { // a caller may have its own address
+		s.ProbePort = launch.Probe.Port
+	}
+	s.MayIgnorePreemption = s.Type.HasOtherSupervisor() && len(launch.StopCommand) == 0
 }

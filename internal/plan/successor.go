@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Successor builds the plan that follows an active one. What the next plan does not declare keeps its
@@ -53,6 +54,12 @@ func (s *Successor) Declare(declared *Plan, keepsMoves bool) []region.ServiceID 
 	s.replaceDeclarations(declared, ids)
 	s.matchInstances(declared, ids, keepsMoves)
 	return ids.services
+}
+
+// DeriveLaunchFields sets the fields of service that depend on launch, which the plan of an earlier release lacks.
+// It must follow Declare or Restore.
+func (s *Successor) DeriveLaunchFields(service region.ServiceID, launch *manifest.Launch) {
+	s.next.Services[service].deriveLaunchFields(launch)
 }
 
 // NoteLaunchChange records that a service has other manifest.Launch fields than in the active plan.

@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/network/metrics"
+	"lumen.example/lumen.git/internal/server/forecast"
 	"lumen.example/lumen.git/internal/server/inspect"
 )
 
@@ -84,12 +85,12 @@ func (s *statusService) getStatus() *client.Status {
 }
 
 func (s *statusService) findServingSeconds(diagnosis *inspect.Diagnosis) (seconds *float64) {
-	services, instanceCount := diagnosis.GetProgress().Services, diagnosis.CountServingInstances()
+	services, startableCount := diagnosis.GetProgress().Services, diagnosis.CountStartableInstances()
 	if services.Ready == 0 || services.Ready+services.Refused+services.Blocked < services.Total {
 		return nil
 	}
 	s.withReplica(func(_ clock.Instant, replica *Replica) {
-		if elapsed, isKnown := s.recording.FindServingTime(replica.Coordinator().State(), instanceCount); isKnown {
+		if elapsed, isKnown := s.recording.FindServingTime(replica.Coordinator().State(), startableCount, forecast.ServingRatio); isKnown {
 			seconds = new(s.Coordinator.Scheduler.Speed.ToScenario(elapsed).Seconds())
 		}
 	})

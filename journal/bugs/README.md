@@ -302,3 +302,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A starting instance lost its probe to a new plan](agent-39-starting-instance-loses-its-probe.md)
 - [STOPPING=1 ended the probes after a withdrawn stop](agent-40-withdrawn-stop-ends-probes.md)
 - [A new Deployment took the service of a StatefulSet](connectors-45-former-controller-takes-service.md)
+- [A rollback to a version from before the upgrade dropped the probe's port](repair-35-rollback-drops-probe-port.md)
+- [An apply changed the time of a finished recovery](reports-36-later-apply-changes-recovery-time.md)
+- [A request limit was reported as a missing leader](reports-request-limit-as-no-leader.md)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/column"
-	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/server/recording"
 )
@@ -38,15 +37,18 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		endIndex, r.duration, lacksLeader = newest.LedgerIndex, convertSeconds(newest.ElapsedSeconds), !collection.HasLeader
 	}
 
-	// The audit runs beside the analysis, which needs only the last plan from a first pass.
+	// The audit runs beside the analysis, which needs only the last plan and the plan changes from a first pass.
 	var auditor sync.WaitGroup
 	defer auditor.Wait()
 	audit := newLedgerAudit(recoveryIndex)
 	auditor.Go(func() { recording.Merge(segments, endIndex, audit.checkStep) })
 	var lastPlan *plan.Plan
 	lastTime := collection.LeaderTimes[recoveryIndex]
-	lowestMinReadies := map[string]int{} // by name, because a later plan may reuse a service's ID
+	source := recordedRecovery{index: recoveryIndex, segments: segments, endIndex: endIndex, lowestMinReadies: map[string]int{}}
 	lastIndex, problems := recording.Merge(segments, endIndex, func(step recording.Step) {
+		if lastPlan != nil && step.Plan.Revision != lastPlan.Revision {
+			source.formerPlans = append(source.formerPlans, formerPlan{lastPlan.Revision, r.convertLedgerTime(time.Duration(step.Time))})
+		}
 		if step.Checkpoint != nil {
 			lastPlan, r.header = step.Plan, buildHeader(step)
 		}
@@ -54,7 +56,7 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 		r.notePause(step)
 		for _, changed := range step.MinReadies {
 			name, count := step.Plan.Services[changed.Service].Name, int(changed.Count)
-			lowestMinReadies[name] = min(count, cmp.Or(lowestMinReadies[name], count))
+			source.lowestMinReadies[name] = min(count, cmp.Or(source.lowestMinReadies[name], count))
 		}
 	})
 	wrapProblems := func(err error) error {
@@ -67,22 +69,14 @@ func BuildFromRecording(collection *recording.Collection, recoveryIndex uint64) 
 	if endIndex == 0 && isLatest || lastIndex < endIndex || lacksLeader {
 		r.duration = r.convertLedgerTime(lastTime)
 	}
-	latest := newProjection(lastPlan)
-	if len(lowestMinReadies) > 0 {
-		r.loweredManifest = latest.lowerMinReadies(lowestMinReadies)
-	}
-	var events *translator
-	r.manifest, r.replayEvents = latest.manifest, func(observe func(*history.Event)) error {
-		events = newTranslator(latest, recoveryIndex, observe)
-		events.omitsLedgerOutages = true
-		recording.Merge(segments, endIndex, events.translateEntry)
-		return nil
-	}
 	r.waitForAudit = func() *ledgerAudit {
 		auditor.Wait()
 		return audit
 	}
-	report, err := r.buildReport()
+	report, events, err := source.buildReport(r, lastPlan)
+	if err == nil {
+		report, err = source.selectReport(r, report)
+	}
 	auditor.Wait()
 	if err != nil || audit.err != nil {
 		return nil, wrapProblems(cmp.Or(err, audit.err))

@@ -35,10 +35,12 @@ func (t *processTable) observePreparation(event *history.Event) bool {
 func (t *translator) showPreparations(isOpen bool) {
 	for i, recorded := range t.entry.PreparedInstances {
 		id, generation := region.InstanceID(recorded), region.Generation(t.entry.PreparationGenerations[i])
+		if !t.isInstanceKept(id) {
+			continue
+		}
 		placement := t.plan.Instances[id]
 		machine := &t.machines[placement.Machine]
 		switch {
-		case !t.isInstanceKept(id):
 		case !isOpen && generation == 0:
 			t.endPreparation(id)
 		// The inventory of a registration can also open one.

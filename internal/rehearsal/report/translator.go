@@ -56,7 +56,7 @@ type mirroredMachine struct {
 	isShown, isShownSilent  bool
 }
 
-// newTranslator takes the projection of a plan that has all IDs of the entries.
+// newTranslator returns a translator that omits the rows which p's plan lacks.
 func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Event)) *translator {
 	t := &translator{
 		projection: p, recoveryIndex: recoveryIndex, observe: observe, minReadies: map[region.ServiceID]int{},
@@ -82,17 +82,23 @@ func (t *translator) translateEntry(step recording.Step) {
 	for i, step := range entry.InstanceSteps {
 		ids[i] = ids[max(0, i-1)] + region.InstanceID(step)
 	}
-	column.Prefetch(t.plan.Instances, ids)
+	hasAllRows := len(step.Plan.Instances) <= len(t.plan.Instances)
+	if hasAllRows {
+		column.Prefetch(t.plan.Instances, ids)
+	}
 	for i, id := range ids {
 		if t.isInstanceKept(id) {
 			t.updateRecord(id, region.Generation(entry.Generations[i]), region.Phase(entry.Phases[i]))
 		}
 	}
+	if !hasAllRows {
+		ids = slices.DeleteFunc(ids, func(id region.InstanceID) bool { return int(id) >= len(t.plan.Instances) })
+	}
 	ids = append(ids, t.updateReplacements(entry)...)
 	t.emitMinReadies(entry)
 	t.showPreparations(false)
 	for i, id := range entry.Machines {
-		if !t.plan.Machines[id].IsRemoved && t.isMachineKept(region.MachineID(id)) {
+		if t.isMachineKept(region.MachineID(id)) && !t.plan.Machines[id].IsRemoved {
 			t.updateMachine(region.MachineID(id), entry.BootIndexes[i], entry.Registrations[i], ledger.MachineStatus(entry.MachineStatuses[i]), entry.MachineFlags[i])
 		}
 	}

@@ -139,13 +139,18 @@ func (d *Diagnosis) listUnserved() []client.UnservedService {
 
 // CountServingInstances returns the number of ready instances that serving needs: 99% of the startable ones.
 func (d *Diagnosis) CountServingInstances() int {
+	return int(math.Ceil(forecast.ServingRatio * float64(d.CountStartableInstances())))
+}
+
+// CountStartableInstances returns the number of declared instances for which serving waits.
+func (d *Diagnosis) CountStartableInstances() int {
 	startableCount := d.region.Total
 	for _, found := range d.blockers {
 		if found.isOverdue && (found.isBreakage() && found.kind != slowStart && found.kind != slowPreparation || found.kind == cycle) || d.isSuperseded(&found) {
 			startableCount -= found.instanceCount
 		}
 	}
-	return int(math.Ceil(forecast.ServingRatio * float64(startableCount)))
+	return startableCount
 }
 
 // isSuperseded reports whether Lumen has stopped waiting for the instances of a blocker, although that is not overdue.

@@ -205,16 +205,19 @@ func (b *builder) declareManifest(request *client.PlanChange) error {
 		}
 	}
 	useRecordedDurations(b.State, declared.Plan)
-	b.event.Action, b.launches = ActionApply, convertLaunches(declared, b.successor.Declare(declared.Plan, !request.RevertMoves))
+	b.event.Action, b.launches = ActionApply, b.convertLaunches(declared, b.successor.Declare(declared.Plan, !request.RevertMoves))
 	return nil
 }
 
 // convertLaunches returns the launch fields of what source declares, under the service IDs of the successor.
-func convertLaunches(source *datadir.PlanFiles, ids []region.ServiceID) datadir.Launches {
+// It also derives the successor's fields from them, because an earlier release may have compiled source.
+func (b *builder) convertLaunches(source *datadir.PlanFiles, ids []region.ServiceID) datadir.Launches {
 	launches := make(datadir.Launches, len(ids))
 	for sourceID, id := range ids {
 		if source.Plan.Services[sourceID].Admission != plan.Removed {
-			launches[id] = source.Launches[region.ServiceID(sourceID)]
+			launch := source.Launches[region.ServiceID(sourceID)]
+			launches[id] = launch
+			b.successor.DeriveLaunchFields(id, &launch)
 		}
 	}
 	if launch, isDeclared := source.Launches[manifest.OrchestratorID]; isDeclared {
@@ -250,6 +253,6 @@ func (b *builder) restoreVersion(version plan.Version) error {
 		return err
 	}
 	b.event.Action, b.event.Target = ActionRollback, fmt.Sprint("version ", version)
-	b.launches = convertLaunches(earlier, b.successor.Restore(earlier.Plan))
+	b.launches = b.convertLaunches(earlier, b.successor.Restore(earlier.Plan))
 	return nil
 }

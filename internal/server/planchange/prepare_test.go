@@ -156,3 +156,28 @@ func TestMoveOutlastsTheManifestUntilItIsReverted(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanOfAnEarlierReleaseGetsItsLaunchFields(t *testing.T) {
+	earlier := compileFiles(t, firstServices+", {name: primary, type: external, port: 82, machines: [m2]}", "first")
+	id, _ := earlier.Plan.FindService("primary")
+	launch := earlier.Launches[id]
+	launch.Probe.Kind, launch.Probe.Port = manifest.ProbeTCP, 8008
+	earlier.Launches[id], earlier.Plan.Services[id].MayIgnorePreemption = launch, false
+	earlier = datadir.NewPlanFiles(earlier.Plan, earlier.Launches)
+	bundle, err := earlier.BuildBundle()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for action, request := range map[string]client.PlanChange{
+		ActionRollback: {RollbackVersion: 1},
+		ActionApply:    {Manifest: &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}},
+	} {
+		leader := newTestLeader(t)
+		leader.LoadInitial = func() *datadir.PlanFiles { return earlier }
+		leader.changePlan(request)
+		id, _ := leader.Active.Plan.FindService("primary")
+		if service := leader.Active.Plan.Services[id]; !service.HasExecProbe || service.ProbePort != 8008 || !service.MayIgnorePreemption {
+			t.Errorf("%s: primary is %+v, expected HasExecProbe, ProbePort 8008 and MayIgnorePreemption", action, service)
+		}
+	}
+}
