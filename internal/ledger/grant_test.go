@@ -174,6 +174,12 @@ func TestMembersThatIgnoreAStopCountTowardTheQuorum(t *testing.T) {
 	loseMemberAfterIgnoredStop(t, externalWithStopCommand, region.PhaseRunning).expectWave("mon/0")
 }
 
+func TestReadyDaemonWithAStopOrderCountsTowardNoQuorum(t *testing.T) {
+	if actual := loseMemberAfterIgnoredStop(t, "daemon, command: [mon]", region.PhaseRunning).CountMissingMembers(0); actual != 2 {
+		t.Errorf("CountMissingMembers() = %d, expected 2", actual)
+	}
+}
+
 // Nothing tells a member that is about to exit from one that never will.
 func TestKnownUnreadyMemberThatNeverStopsBlocksItsQuorum(t *testing.T) {
 	l := loseMemberAfterIgnoredStop(t, externalWithStopCommand, region.PhaseStarting)

@@ -266,8 +266,9 @@ func (s *State) accountStop(placement plan.Instance, instance Instance, sign int
 		if s.machines[placement.Machine].Status != StatusAbsent && !placement.IsRemoved {
 			s.services[placement.Service].Stopping += sign
 		}
-		// An agent withdraws the readiness of an instance when it begins to stop it.
-		isExiting := !instance.Phase.IsReady() && !s.plan.Services[placement.Service].IgnoresStops()
+		// An agent that can stop the instance of another supervisor withdraws its readiness first.
+		service := &s.plan.Services[placement.Service]
+		isExiting := !service.Type.HasOtherSupervisor() || !instance.Phase.IsReady() && !service.IgnoresStops()
 		if s.machines[placement.Machine].Status.IsConfirmed() && !placement.IsRemoved && isExiting {
 			s.services[placement.Service].openStopping += sign
 		}

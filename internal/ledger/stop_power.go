@@ -62,7 +62,7 @@ func (s *State) computeSteadyHeadrooms() []region.Milliwatts {
 		headrooms[domain] = s.GetBudget(domain) - s.GetDraw(domain)
 	}
 	for id := range region.InstanceID(len(s.instances)) {
-		if s.plan.IsDeclared(id) && (s.HadPowerAtStop(id) || s.instances[id].Phase == region.PhaseStarting) {
+		if s.plan.IsDeclared(id) && (s.HadPowerAtStop(id) || s.instances[id].Phase.DrawsStartWatts()) {
 			for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
 				headrooms[domain] += s.GetInstanceDraw(id) - s.plan.GetService(id).GetSteadyWatts()
 			}

@@ -202,9 +202,11 @@ func (s *Successor) findFormerRow(placement Placement, isTaken map[region.Instan
 }
 
 // listFormerRows returns the rows without a process in which the instance id has left data on machine, at any port.
+// It omits one whose directory a sibling has had through another row.
 func (s *Successor) listFormerRows(id region.InstanceID, machine region.MachineID) (rows []region.InstanceID) {
+	isOfSibling := func(row region.InstanceID) bool { return s.active.findPresentRow(row) != id }
 	for _, row := range s.active.ListHostedInstances(machine)[len(s.active.Machines[machine].Instances):] {
-		if s.active.findPresentRow(row) == id && s.active.GetService(id).mayHaveData() && !s.hasProcess(row) {
+		if !isOfSibling(row) && s.active.GetService(id).mayHaveData() && !s.hasProcess(row) && !slices.ContainsFunc(s.active.ListDirectoryUsers(row), isOfSibling) {
 			rows = append(rows, row)
 		}
 	}

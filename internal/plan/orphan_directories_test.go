@@ -64,6 +64,18 @@ func TestMoveAfterARollbackReturnsToItsDirectory(t *testing.T) {
 	h.expectDirectories("m3-5-0 m2-5-0")
 }
 
+func TestMoveSkipsADirectoryThatASiblingHasInherited(t *testing.T) {
+	h := planHistory{t: t}
+	h.applyManifests("m1:5", "m1:6")
+	h.moveInstance(0, "m2:6")
+	h.applyManifests("m2:6 m1:6")
+	h.expectDirectories("m2-6-0 m1-5-0")
+	h.moveInstance(1, "m3:6")
+	h.applyManifests("m2:6 m3:6")
+	h.moveInstance(0, "m1:6")
+	h.expectDirectories("m1-6-1 m3-6-0")
+}
+
 func TestMoveBackAtAnotherPortReturnsToItsDirectory(t *testing.T) {
 	h := planHistory{t: t, reclaimsRows: true}
 	h.applyManifests("m1:5")

@@ -305,3 +305,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A rollback to a version from before the upgrade dropped the probe's port](repair-35-rollback-drops-probe-port.md)
 - [An apply changed the time of a finished recovery](reports-36-later-apply-changes-recovery-time.md)
 - [A request limit was reported as a missing leader](reports-request-limit-as-no-leader.md)
+- [A move back got the directory in which a sibling had run](plans-65-move-into-a-shared-directory.md)
+- [A renamed data directory blocked a launch after `recover`](repair-38-renamed-directory-blocks-a-launch.md)
+- [A member was granted alone while the others had not yet reported their stop](scheduler-53-late-stop-report-splits-a-quorum.md)

@@ -69,7 +69,7 @@ func (a *attempt) findLostDirectory() (directoryName string) {
 	entries, _ := os.ReadDir(s.getInstancesDirectory()) // the launch reports the failure
 	for _, entry := range entries {
 		suffix, hasPrefix := strings.CutPrefix(entry.Name(), strings.ToLower(a.spec.ServiceName)+"-")
-		if !hasPrefix || strings.Count(suffix, "-") != 1 { // PORT-OCCURRENCE
+		if !hasPrefix || strings.Trim(suffix, "0123456789") != "-" { // PORT-OCCURRENCE
 			continue
 		}
 		if launch := s.readLastLaunch(entry.Name()); launch.port == a.spec.Port && launch.generation > newest.generation {

@@ -40,6 +40,14 @@ func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
 	m.waitForLastPhase(grant, region.PhaseRunning)
 }
 
+func TestRenamedDirectoryBlocksNoLaunch(t *testing.T) {
+	m, grant := newMachineWithLostPlan(t)
+	path := filepath.Join(m.getInstancesDirectory(), "db-5001-0")
+	requireSuccess(t, os.Rename(path, path+".damaged"))
+	m.Launch(grant)
+	m.waitForLastPhase(grant, region.PhaseRunning)
+}
+
 func TestOpenIdentifiesAProcessOfAnEarlierEpochWithoutSavedState(t *testing.T) {
 	launched := newShellSpec(readyDaemonScript)
 	m, other := launchOne(t, launched), launched

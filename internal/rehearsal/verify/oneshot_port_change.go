@@ -21,12 +21,15 @@ func (c *Checker) pairOneshots(previous *topology.Topology) {
 			}
 		}
 		for _, id := range listDeclared(next, service) {
+			hadHeir := c.instances[id].hasHeir
 			c.instances[id].hasHeir = false
 			if machine := next.MachineOf[id]; !previous.IsDeclared(id) && len(removed[machine]) > 0 {
 				former := removed[machine][0]
 				removed[machine] = removed[machine][1:]
 				c.instances[former].hasHeir, c.instances[former].heirOrdinal = true, next.GetOrdinal(id)
 				c.passCompletion(former)
+			} else if hadHeir && c.instances[id].ready && c.protocol != nil { // the completion has left with the heir, so this is a new instance
+				c.protocol.grants[id].held = false
 			}
 		}
 	}
