@@ -249,6 +249,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 	if b.includedCounts[next.service] > 0 {
 		groupSize = 0
 	}
+	hasReplacements := len(b.state.ListServiceReplacements(next.service)) > 0 // they outlast a plan change to replace: never
 	var singles []region.InstanceID
 	for _, instance := range service.Instances {
 		switch {
@@ -256,7 +257,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 		case b.outlook.hasYielded(b.plan.Instances[instance].Machine) || lacksDependency.Test(uint(b.plan.Instances[instance].Machine)):
 		case b.outlook.getProspect(instance) == startImpossible, b.outlook.getProspect(instance).isUnlikely() && next.round < retryRound:
 		case next.round == unreservedRound && b.outlook.getProspect(instance) != startUnlikely:
-		case next.round != finalRound && service.Replace != manifest.ReplaceNever && b.isSuperseded(instance):
+		case next.round != finalRound && hasReplacements && b.isSuperseded(instance):
 		case b.groupCount < min(groupSize, limit) && b.trySelect(instance, true):
 			b.groupCount++
 		default:
@@ -278,7 +279,7 @@ func (b *sequenceBuilder) selectInstances(next step) {
 
 // isSuperseded reports whether an instance has a ready replacement, and either keeps failing or must not run beside that.
 func (b *sequenceBuilder) isSuperseded(id region.InstanceID) bool {
-	record, mustNotRunTwice := b.state.GetInstance(id), b.plan.GetService(id).Replace == manifest.ReplaceAfterFence
+	record, mustNotRunTwice := b.state.GetInstance(id), b.plan.GetService(id).Replace != manifest.ReplaceAlways
 	return (record.IsFailing() || mustNotRunTwice) && !record.Phase.IsReady() && slices.ContainsFunc(b.state.ListReplacementsOf(id), func(replacement region.InstanceID) bool {
 		return b.state.GetInstance(replacement).Phase.IsReady() && b.state.ReadySet().IsConfirmed(b.state.GetPlacement(replacement).Machine)
 	})

@@ -92,3 +92,32 @@ func TestForcedRetryOfAWaitingMemberLetsItsDependencyRestart(t *testing.T) {
 	l.reportStarts("group", region.PhaseExited)
 	l.expectStarting(startCounts{"base": 1})
 }
+
+// web/0 fits only ahead of auth, and cannot start while its replacement runs.
+func TestInstanceThatMustNotRunBesideItsReplacementReservesNoSurge(t *testing.T) {
+	buildManifest := func(policy string) string {
+		return hundredWatts + `services:
+  - {name: web, replace: ` + policy + `, start_watts: 60, run_watts: 5, machines: [m1]}
+  - {name: db, start_estimate: 1h, machines: [m5]}
+  - {name: auth, depends_on: [db], start_watts: 38, run_watts: 38, machines: [m5]}`
+	}
+	for _, policy := range []string{"after_fence", "never"} {
+		t.Run(policy, func(t *testing.T) {
+			l := newTestLeader(t, PolicyDefault, buildManifest("always"))
+			l.fenceMachine(0)
+			l.expectReplacements("web/20000000 m2 starting")
+			l.reportReplacements(region.PhaseRunning)
+			l.changePlan(buildManifest(policy))
+			l.bootMachine(0)
+			l.expectStarting(startCounts{"db": 1})
+			l.reportStarts("db", region.PhaseRunning)
+			l.expectStarting(startCounts{"auth": 1})
+			l.reportStarts("auth", region.PhaseExited)
+			l.reportReplacements(region.PhaseExitedAfterReady)
+			l.advanceTime(3 * time.Second)
+			if phase := l.state.GetInstance(0).Phase; phase != region.PhaseStarting {
+				t.Errorf("web/0 is %s after the exit of its replacement, expected starting", phase)
+			}
+		})
+	}
+}

@@ -308,3 +308,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A move back got the directory in which a sibling had run](plans-65-move-into-a-shared-directory.md)
 - [A renamed data directory blocked a launch after `recover`](repair-38-renamed-directory-blocks-a-launch.md)
 - [A member was granted alone while the others had not yet reported their stop](scheduler-53-late-stop-report-splits-a-quorum.md)
+- [A replaced instance kept its reservation after a change to `replace: never`](seed-replaced-instance-keeps-its-reservation.md)
+- [An emulated preparation lost its timeout](seed-emulated-preparation-loses-its-timeout.md)

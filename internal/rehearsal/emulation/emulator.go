@@ -89,7 +89,7 @@ func New(config Config) *Emulator {
 // without an exit, and only the second process continues.
 func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 	if grant.Instance.IsPreparation() {
-		e.launchPreparation(now, grant)
+		e.LaunchPreparation(now, grant, e.config.Plan.GetService(grant.Instance.Original()).Prepare.Timeout)
 		return
 	}
 	process, service := e.processes.Get(grant.Instance), e.getService(grant.Instance)

@@ -28,14 +28,15 @@ func (e *Emulator) getPreparationState(id region.InstanceID) region.InstanceStat
 	return region.InstanceState{Grant: region.Grant{Instance: id, Generation: prepared.generation}, Phase: prepared.phase}
 }
 
-func (e *Emulator) launchPreparation(now clock.Instant, grant region.Grant) {
+// LaunchPreparation is Launch for a preparation whose agent may have an earlier plan. A timeout of 0 means none.
+func (e *Emulator) LaunchPreparation(now clock.Instant, grant region.Grant, timeout time.Duration) {
 	instance := grant.Instance.Original()
 	e.preparations = append(e.preparations, make([]preparation, len(e.config.Plan.Instances)-len(e.preparations))...)
 	prepared := &e.preparations[instance]
 	*prepared = preparation{grant.Generation, prepared.launchCount + 1, region.PhaseStarting}
 	e.recordPreparation(now, instance, history.PreparationStart)
 	duration, kind := e.getStart(instance).PrepareDuration, preparationFinished
-	if timeout := e.config.Plan.GetService(instance).Prepare.Timeout; timeout > 0 && timeout < duration {
+	if timeout > 0 && timeout < duration {
 		duration, kind = timeout, preparationTimedOut
 	}
 	if duration != scenario.Never {

@@ -8,12 +8,14 @@ import (
 // launchProcess models the supervisor: it records its intent, and checks the gate again if that took long.
 func (s *simulation) launchProcess(m *machine, grant region.Grant) {
 	s.emulator.PlaceReplacement(grant.Instance, m.id)
+	agentPlan := m.core.View().Plan() // the emulator has the ledger's plan, which may be newer
 	startProcess := func() {
 		m.isRecorded[grant.Instance] = s.isDiskWritable(m.host)
-		s.emulator.Launch(s.now, grant)
-		if grant.Instance.IsPreparation() {
-			s.checkOpenPreparation(grant.Instance.Original())
+		if id := grant.Instance.Original(); grant.Instance.IsPreparation() {
+			s.emulator.LaunchPreparation(s.now, grant, agentPlan.Services[agentPlan.GetServiceID(id)].Prepare.Timeout)
+			s.checkOpenPreparation(id)
 		} else {
+			s.emulator.Launch(s.now, grant)
 			s.checkOpenGrant(grant.Instance)
 		}
 	}

@@ -99,10 +99,11 @@ func TestSeedsWithReusedIDs(t *testing.T) {
 	}
 }
 
-// These once stalled: a vacated slot, a replacement that cannot fit, a rejected grant of a replacement, and a broken service's reservation.
+// These once stalled: a vacated slot, a replacement that cannot fit, a rejected grant of a replacement, and the reservations
+// of a broken service and of a replaced instance.
 func TestSeedsOfFormerStalls(t *testing.T) {
 	for _, seed := range []uint64{FirstPowerEvidenceSeed + 365, FirstPowerEvidenceSeed + 155_044, FirstReplacementSeed + 152_353, FirstReplacementSeed + 152_587,
-		FirstReplacementSeed + 171_172, FirstAutomaticHandoverSeed + 921_193} {
+		FirstReplacementSeed + 171_172, FirstAutomaticHandoverSeed + 921_193, FirstGatedSeed + 681_368} {
 		checkSeedCount(t, seed, 1)
 	}
 }
