@@ -108,6 +108,12 @@ func TestSeedsOfFormerStalls(t *testing.T) {
 	}
 }
 
+// Each declares a oneshot at a port whose completion has passed to another port.
+func TestSeedsThatDeclareAOneshotAgain(t *testing.T) {
+	checkSeedCount(t, FirstGatedSeed+681_056, 1)
+	checkSeedCount(t, FirstGatedSeed+931_064, 1)
+}
+
 func checkSeeds(t *testing.T, first uint64) { checkSeedCount(t, first, *seedCount) }
 
 func checkSeedCount(t *testing.T, first, count uint64) {
