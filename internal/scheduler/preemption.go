@@ -73,6 +73,7 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	// While starts are blocked, time alone can permit a preemption.
 	p.isOutdated, p.admissions, p.blockedPower = len(blocked) > 0, nil, blockedPower{}
 	s.updateOrderTimes(now, blocked)
+	s.observeBlockedStarts(now, blockages, blocked)
 	preemptions := s.listAnticipatedPreemptions(now)
 	if len(blocked) > 0 && len(preemptions) == 0 {
 		selected := s.buildNeedGraph(now, blockages, blocked).selectVictims()
@@ -149,6 +150,11 @@ func (s *Scheduler) updateOrderTimes(now clock.Instant, blocked []region.Instanc
 func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
 	orderTime, hasOrder := s.preemption.orderTimes[region.Grant{Instance: id, Generation: s.state.GetInstance(id).Generation}]
 	return hasOrder && now.Sub(orderTime) <= s.speed.ToClock(s.plan.GetService(id.Original()).StopTimeout)+blockageInterval
+}
+
+// isPreemptible reports whether a declared instance is a blocked start that a preemption would end.
+func isPreemptible(compiled *plan.Plan, blockages *ledger.BlockageCache, id region.InstanceID) bool {
+	return blockages.IsBlocked(id) && !compiled.GetService(id).MayIgnorePreemption
 }
 
 // mayPreempt takes a blocked start.

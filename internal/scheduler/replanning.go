@@ -54,6 +54,16 @@ func (s *reservationState) observeOutlook(now clock.Instant, id region.InstanceI
 	}
 }
 
+// observeBlockedStarts has a short sequence rebuilt if it counts one of blocked as running. observeOutlook misses the loss of
+// a dependency whose machine was silent at the last rebuild.
+func (s *reservationState) observeBlockedStarts(now clock.Instant, blockages *ledger.BlockageCache, blocked []region.InstanceID) {
+	r := s.reservations
+	isMiscounted := func(id region.InstanceID) bool { return r.outlook.hasPower(id) && isPreemptible(s.plan, blockages, id) }
+	if r.isBinding() && r.isShort && slices.ContainsFunc(blocked, isMiscounted) {
+		s.requestRebuild(now)
+	}
+}
+
 // listBudgets returns, by domain, what the budget leaves for instances.
 func listBudgets(state *ledger.State) []region.Milliwatts {
 	budgets := make([]region.Milliwatts, len(state.Plan().Domains))

@@ -58,6 +58,14 @@ func compareLosses(a, b *sequence) int {
 	})
 }
 
+// countSplitGroups returns 0 unless s is for a region in which nothing runs, and leaves nothing out.
+func (s *sequence) countSplitGroups() int {
+	if s.outlook != nil || s.losses != [priorityCount]loss{} {
+		return 0
+	}
+	return int(s.splitGroups.Count())
+}
+
 // getSurgeWatts returns the part of start_watts that an instance gives back.
 func getSurgeWatts(service *plan.Service) region.Milliwatts {
 	return service.StartWatts - service.GetSteadyWatts()
@@ -118,8 +126,8 @@ func findSequence(state *ledger.State, demands, formerDraws []region.Milliwatts,
 	return found
 }
 
-// searchSequence returns the sequence with the smallest losses. Among equals it prefers preferredSteps, which may be nil, and then
-// large surges first, which fits the most.
+// searchSequence returns the sequence with the smallest losses. Among equals it prefers the lowest countSplitGroups,
+// then preferredSteps, which may be nil, and then large surges first, which fits the most.
 func searchSequence(state *ledger.State, present *outlook, capacities map[region.DomainID]region.Milliwatts, preferredSteps []step) *sequence {
 	compiled := state.Plan()
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))
@@ -143,9 +151,11 @@ func searchSequence(state *ledger.State, present *outlook, capacities map[region
 			}
 		}
 		builders.Wait()
-		best = slices.MinFunc(sequences, compareLosses)
+		best = slices.MinFunc(sequences, func(a, b *sequence) int {
+			return cmp.Or(compareLosses(a, b), a.countSplitGroups()-b.countSplitGroups())
+		})
 	}
-	if best.losses == [priorityCount]loss{} {
+	if best.losses == [priorityCount]loss{} && best.countSplitGroups() == 0 {
 		return best
 	}
 
@@ -159,7 +169,7 @@ func searchSequence(state *ledger.State, present *outlook, capacities map[region
 		listRoundSteps(compiled, prioritize(services)),
 		listRoundSteps(compiled, prioritize(sortByMinReadyWatts(compiled, services))),
 	)
-	if best.losses != [priorityCount]loss{} {
+	if best.losses != [priorityCount]loss{} || best.countSplitGroups() > 0 {
 		shares := listDomainShares(compiled, present, capacities)
 		tryOrders(
 			listWholeSteps(findCompleteOrder(compiled, capacities, shares, bySurge)),

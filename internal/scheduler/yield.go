@@ -157,9 +157,9 @@ func newOutlook(state *ledger.State, yielded yield, tightCapacities map[region.D
 				o.hasUnexpected = true
 			}
 			o.prospects[instance], o.hasUnexpected = judged, o.hasUnexpected || judged != startExpected
-			isPreemptible := blockages.IsBlocked(instance) && !service.MayIgnorePreemption
 			switch {
-			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine) && !isPreemptible:
+			case judged == startExpected && state.GetInstance(instance).Phase != region.PhaseIdle && state.ReadySet().IsConfirmed(machine) &&
+				!isPreemptible(compiled, blockages, instance):
 				o.isRunning.Set(uint(instance))
 				watts = service.GetSteadyWatts()
 			case isLost.Test(uint(machine)) || isBlocked:

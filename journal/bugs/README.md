@@ -270,6 +270,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A dependency was left out for the power of its blocked dependent](scheduler-47-no-preemption-in-a-shortage.md)
 - [The reserve of a stopped service kept its dependency down](scheduler-50-stop-reserve-keeps-dependency-down.md)
 - [Members that ignored a stop no longer counted toward their quorum](scheduler-51-unstoppable-members-block-quorum.md)
+- [A `start_together: all` group started as a quorum although an order held it whole](seed-group-split-needlessly.md)
+- [A dependency whose machine was silent stayed left out for its blocked dependent](seed-silent-dependency-left-out.md)
 - [The child of a hidden daemon got only SIGKILL](agent-81-child-of-hidden-daemon.md)
 - [A daemon without a marker or a record ran twice](earlier-1.8-erased-marker.md)
 - [An external unit that no command named stopped before its dependents](reading-unnamed-external-unit.md)

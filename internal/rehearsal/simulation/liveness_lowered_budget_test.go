@@ -72,3 +72,14 @@ func checkLivenessWithLoweredBudgets(seed uint64) livenessResult {
 	missing := run.waitUntilReady(expected)
 	return livenessResult{config: config, isComplete: true, duration: run.lastEventTime.Sub(0), preemptionCount: run.preemptionCount, failure: run.describeFailure(missing)}
 }
+
+// The sequence is rebuilt while m1 is silent, so api is not yet blocked. Only the reboot records the loss of db.
+func TestBlockedStartIsPreemptedForADependencyThatWasSilentAtTheRebuild(t *testing.T) {
+	expectReadyInstances(t, inputs{
+		faults:    "{at: 1m, action: power_cut, machine: m1, for: 30s}, {at: 75s, action: set_budget, domain: site, budget_watts: 80}",
+		durations: "api,0,never,0", manifest: `
+domains: [{name: site, budget_watts: 1000}]` + threeMachines + `services:
+  - {name: db, min_ready: 1, start_watts: 70, run_watts: 20, machines: [m1, m1]}
+  - {name: api, start_watts: 20, run_watts: 20, depends_on: [db], machines: [m2]}`,
+	}, "db/0")
+}

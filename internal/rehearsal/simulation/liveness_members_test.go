@@ -57,3 +57,19 @@ domains: [{name: site, budget_watts: 65}]` + threeMachines + `services:
 		t.Errorf("%d preemptions, expected 1 and a recovery\n%s", run.preemptionCount, failure)
 	}
 }
+
+// rack needs db ahead of group, and site holds all of group only ahead of api. After api, a quorum would still fit.
+func TestSequenceKeepsAGroupWholeIfSomeOrderDoes(t *testing.T) {
+	config := inputs{boot: "m1,100", durations: "group,0,never,0\ngroup,1,never,0\ngroup,2,never,0", manifest: `
+domains: [{name: site, budget_watts: 62}, {name: rack, parent: site, budget_watts: 31}]
+machines: [{name: m1, address: 127.1.0.1, domain: rack}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+  - {name: db, min_ready: 1, start_watts: 31, run_watts: 1, machines: [m1, m2]}
+  - {name: api, priority: 0, start_watts: 6, run_watts: 1, depends_on: [db], machines: [m2]}
+  - {name: group, start_together: all, min_ready: 2, start_watts: 20, run_watts: 5, machines: [m2, m2, m1]}`}.loadConfig(t)
+	members := config.Plan.Services[2].Instances
+	run, missing := runUntilReady(config, slices.Concat(config.Plan.Services[1].Instances, members), members[2])
+	if failure := run.describeFailure(missing); failure != "" {
+		t.Error(failure)
+	}
+}

@@ -23,6 +23,7 @@ func TestLivenessWithAFaultInAnotherDomain(t *testing.T) {
 }
 
 // This is expected to fail. m2 is down for 53 s under a replace_after of 44 s, as in TestKnownStallOfAMachineThatReturnsAfterReplaceAfter.
+// Region 748103333 has the same cause.
 func TestKnownStallWithAFaultInAnotherDomain(t *testing.T) {
 	const seed = 3286
 	result := checkLivenessWithFaultElsewhere(seed)

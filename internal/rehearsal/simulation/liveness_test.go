@@ -227,7 +227,7 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 }
 
 func TestRegionsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{3164, 2_047_286, 2_098_697} {
+	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, firstNeededMemberRegion + 748_102_198} {
 		if result := checkLiveness(seed); result.failure != "" {
 			t.Errorf("region %d: %s", seed, result.failure)
 		}

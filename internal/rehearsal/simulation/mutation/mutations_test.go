@@ -416,7 +416,7 @@ var mutations = []mutation{
 	},
 	{
 		regression, "heuristic_order_only", "scheduler/sequence.go",
-		"if best.losses != [priorityCount]loss{} {",
+		"if best.losses != [priorityCount]loss{} || best.countSplitGroups() > 0 {",
 		"if false {",
 		"rehearsal/simulation.TestRegionWithOneOrderOfServicesStartsWhole",
 	},
