@@ -164,4 +164,16 @@ At `a2de3596` the drill with dead machines [never recovered](bugs/drill-fallback
 | Only that the fallback waits after a late timer or a slow reply (chosen) | 374 | 13,424 |
 
 With the chosen rule the whole drill finished, but suspended healthy machines 124,989 times. That state sustains itself: every agent has streams to three relays, and each suspension enlarges the deltas.
-It ended with the leader's kill, after which no machine was suspended and the sockets fell to 208,000. Untried: let the leader postpone suspensions while many of its recent ones prove false.
+It ended with the leader's kill, after which no machine was suspended and the sockets fell to 208,000.
+
+### Postponed suspensions
+
+A rule that waits for false suspensions cannot prevent the first thousands. Gaps of 1.5 s between heartbeats precede those of 4 s by several seconds, so the leader counts those instead. Each row is one run, on one host.
+
+| when a suspension waits 10 s | suspensions in the first start | its duration, s | suspensions in the recovery |
+| --- | ---: | ---: | ---: |
+| Never | 23,484 | about 140 | not run |
+| After 200 gaps of 2 s within 4 s | 0 | about 55 | 1 in its first 310 s |
+| After gaps of 1.5 s in most relay groups, if the silence began later | 218 | about 70 | 1 |
+
+The second rule would let one relay's death, or one lossy group, make the whole region's lookups wait. The suspensions of the third came at the onset, so `f61191f0` dates an overload from the beginning of the window that detects it.

@@ -313,4 +313,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A replaced instance kept its reservation after a change to `replace: never`](seed-replaced-instance-keeps-its-reservation.md)
 - [An emulated preparation lost its timeout](seed-emulated-preparation-loses-its-timeout.md)
 - [The checker reported a lost record for a new oneshot](seeds-oneshot-declared-again.md)
-- [A plan change during a warmup could end the reserve of a stopped instance](reading-warmup-ends-a-stop-reserve.md)
+- [A plan change during a warmup ended the reserve of a stopped instance](scheduler-52-warmup-ends-a-stop-reserve.md)
+- [Suspensions of healthy machines sustained the overload that caused them](drill-suspensions-sustain-an-overload.md)
