@@ -177,3 +177,4 @@ A rule that waits for false suspensions cannot prevent the first thousands. Gaps
 | After gaps of 1.5 s in most relay groups, if the silence began later | 218 | about 70 | 1 |
 
 The second rule would let one relay's death, or one lossy group, make the whole region's lookups wait. The suspensions of the third came at the onset, so `f61191f0` dates an overload from the beginning of the window that detects it.
+One whole drill of `71554c17`, on another host, then suspended no machine in either start.
