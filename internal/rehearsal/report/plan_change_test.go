@@ -63,7 +63,11 @@ func TestStartOfAFormerInstanceDoesNotCountForTheHolderOfItsID(t *testing.T) {
 	if actual := log.Plan().FormatInstance(1); actual != "new/0" {
 		t.Fatalf("ID 1 is %s, expected new/0", actual)
 	}
-	if report := log.buildReport(t); report.ServicesUnserved != 2 {
+	report := log.buildReport(t)
+	if service := report.Services[2]; service.Name != "new" || service.FirstStartSeconds != nil {
+		t.Errorf("the last service is %+v, expected new without a start", service)
+	}
+	if report.ServicesUnserved != 2 {
 		t.Errorf("%d services are unserved, expected new and pending:\n%s", report.ServicesUnserved, report.FormatSummary())
 	}
 }
