@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
@@ -21,18 +23,32 @@ func (c *Checker) pairOneshots(previous *topology.Topology) {
 			}
 		}
 		for _, id := range listDeclared(next, service) {
-			hadHeir := c.instances[id].hasHeir
+			isNew := c.instances[id].hasHeir && !c.regainsCompletion(id)
 			c.instances[id].hasHeir = false
 			if machine := next.MachineOf[id]; !previous.IsDeclared(id) && len(removed[machine]) > 0 {
 				former := removed[machine][0]
 				removed[machine] = removed[machine][1:]
 				c.instances[former].hasHeir, c.instances[former].heirOrdinal = true, next.GetOrdinal(id)
 				c.passCompletion(former)
-			} else if hadHeir && c.instances[id].ready && c.protocol != nil { // the completion has left with the heir, so this is a new instance
+			} else if isNew && c.instances[id].ready && c.protocol != nil {
 				c.protocol.grants[id].held = false
 			}
 		}
 	}
+}
+
+// regainsCompletion reports whether a oneshot that is declared again must get its completion back from its heirs:
+// the plan has forgotten none of them, and declares no other instance on the machine that could have it.
+func (c *Checker) regainsCompletion(id region.InstanceID) bool {
+	service := c.layout.ServiceOf[id]
+	for heir := id; c.instances[heir].hasHeir; {
+		if heir = c.layout.GetInstanceID(service, c.instances[heir].heirOrdinal); c.layout.IsReclaimed(heir) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(c.layout.ListLocalInstances(service, c.layout.MachineOf[id]), func(other region.InstanceID) bool {
+		return other != id && c.layout.IsDeclared(other)
+	})
 }
 
 // listDeclared returns the declared instances of a service by index.

@@ -154,6 +154,11 @@ func (t *Topology) ListDirectories(service region.ServiceID, placement manifest.
 	return declared
 }
 
+// IsReclaimed reports whether t, a version after the first, has forgotten a removed instance.
+func (t *Topology) IsReclaimed(id region.InstanceID) bool {
+	return t.isReclaimed[t.ServiceOf[id]][t.GetOrdinal(id)]
+}
+
 // ReclaimsDeclaredRow reports whether t, the latest version, has reclaimed a row of a placement that the previous one declared.
 func (t *Topology) ReclaimsDeclaredRow(service region.ServiceID, placement manifest.Instance) bool {
 	previous := t.Versions[len(t.Versions)-2]
