@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
@@ -44,11 +45,15 @@ func (c cluster) expectExitBeforeFirstReady(service string) {
 // The quorum needs the whole budget, and small starts compete for the watts that the lost member releases.
 func TestQuorumGroupFinishesAfterMemberExitsInMidStart(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, loadRegion(t, 3, len(allMachines), 20, `
+	config := loadRegion(t, 3, len(allMachines), 20, `
 - {name: mon, priority: 0, start_together: true, start_watts: 10, start_estimate: 3s, machines: [m4, m5, m6]}
-- {name: small, start_estimate: 500ms, machines: `+formatPlacement(5)+"}"))
+- {name: small, start_estimate: 500ms, machines: `+formatPlacement(5)+"}")
+	config.HeldServices = []region.ServiceID{0}
+	c := startCluster(t, config)
 	member := c.waitForServiceEvent("mon", history.ProcessStart, 2)
 	c.SignalProcess(c.GetFakePID(c.FindInstance(fmt.Sprintf("mon/%d", member.Index))), syscall.SIGKILL)
+	c.waitForServiceEvent("mon", history.ProcessExit, 1)
+	c.ReleaseStarts()
 	c.ExpectRecovery()
 	c.expectExitBeforeFirstReady("mon")
 }
@@ -62,11 +67,15 @@ func TestDeadMachineReleasesStartLimit(t *testing.T) {
 		"quorum_group":         "start_together: true, max_starts: 2",
 	} {
 		runParallel(t, name, func(t *testing.T) {
-			c := startCluster(t, loadRegion(t, 3, len(allMachines), 100, `
+			config := loadRegion(t, 3, len(allMachines), 100, `
 - {name: registry, max_dependent_starts: 1, start_estimate: 100ms, machines: [m1]}
-- {name: db, start_estimate: 3s, machines: [m4, m5, m6], `+limit+"}"))
+- {name: db, start_estimate: 3s, machines: [m4, m5, m6], `+limit+"}")
+			config.HeldServices = []region.ServiceID{1}
+			c := startCluster(t, config)
 			bootMachine := c.cutMachinePower(allMachines[c.waitForServiceEvent("db", history.ProcessStart, 1).Machine])
 			cutTime := clock.Now()
+			c.waitForServiceEvent("db", history.ProcessExit, 1)
+			c.ReleaseStarts()
 			c.waitForServiceEvent("db", history.ProcessReady, 2)
 			t.Logf("the last instance started %v after the power cut", c.waitForServiceEvent("db", history.ProcessStart, 3).Time.Sub(cutTime))
 			bootMachine()
