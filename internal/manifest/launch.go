@@ -126,6 +126,8 @@ func selectProbeKind(record input.Record) ProbeKind {
 	selected, disabled := ProbeDefault, ProbeDefault
 	for _, key := range probeKinds {
 		switch kind, argument := ProbeKind(key), record.Get(key); {
+		case argument.IsBlank():
+			disabled = kind
 		case !argument.IsDeclared():
 		case !argument.IsSet() && kind != ProbeGRPC: // "" names the whole server in gRPC health checks
 			disabled = kind

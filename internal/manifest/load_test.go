@@ -130,6 +130,26 @@ func TestLoadRejectsInvalidServiceFieldsWithoutQuotingSecrets(t *testing.T) {
 	}
 }
 
+// MA10
+func TestProbeKindWithoutAValueIsRefused(t *testing.T) {
+	for _, kind := range probeKinds {
+		_, err := loadEdited(t, "name: db", "name: db, port: 80, probe: {"+kind+": }")
+		inputtest.CheckErrors(t, err, "region.yaml:5: probe selects no check, since "+kind+" is false or empty")
+	}
+	for probe, expected := range map[string]ProbeKind{"": ProbeDefault, "{http: null}": ProbeDefault, "{http: , tcp: true}": ProbeTCP} {
+		loaded, err := loadEdited(t, "name: db", "name: db, port: 80, probe: "+probe)
+		inputtest.CheckErrors(t, err)
+		inputtest.CheckEqual(t, expected, loaded.Services[0].Launch.Probe.Kind)
+	}
+}
+
+func TestNullProbeKindInJSONSelectsTheDefault(t *testing.T) {
+	loaded, err := Load(inputtest.WriteFile(t, t.TempDir(), "region.json",
+		`{"version": 1, "orchestrator": {"nodes": [{"name": "n1", "address": "127.0.1.1"}]}, "services": [{"name": "db", "probe": {"http": null}}]}`))
+	inputtest.CheckErrors(t, err)
+	inputtest.CheckEqual(t, ProbeDefault, loaded.Services[0].Launch.Probe.Kind)
+}
+
 func TestLoadRejectsInvalidTopology(t *testing.T) {
 	domainChain := "100, parent: d0}"
 	for level := range MaxDomainDepth {

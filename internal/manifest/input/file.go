@@ -25,6 +25,10 @@ type source struct {
 	errors *ErrorList
 	// delimiter is 0 unless the file is CSV.
 	delimiter rune
+	// otherMarkLine is that of the first number whose decimal mark is not the one that delimiter implies, or 0.
+	otherMarkLine int
+	// groupedCandidates are the cells such as 1.234 that such a number would make ambiguous.
+	groupedCandidates []Value
 }
 
 func (s *source) reportf(line int, format string, arguments ...any) {

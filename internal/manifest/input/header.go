@@ -80,6 +80,15 @@ func (s *source) checkTitleLines(lines [][]byte, header tableHeader) {
 	}
 }
 
+// countColumns omits the unnamed columns that trailing delimiters add.
+func (h tableHeader) countColumns() int {
+	count := len(h.names)
+	for count > 0 && h.names[count-1] == "" {
+		count--
+	}
+	return count
+}
+
 // listAbsent returns those of names that the header lacks.
 func (h tableHeader) listAbsent(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(h.names, name) })

@@ -80,7 +80,7 @@ func (p *jsonParser) parseValue(depth int) (*yaml.Node, error) {
 		node.Kind = yaml.SequenceNode
 		return node, p.parseChildren(node, ']', depth)
 	case 'n':
-		node.Kind, node.Tag = yaml.ScalarNode, nullTag
+		node.Kind, node.Tag, node.Style = yaml.ScalarNode, nullTag, yaml.TaggedStyle // explicit, so not IsBlank
 	default:
 		node.Kind, node.Value = yaml.ScalarNode, token.String()
 	}

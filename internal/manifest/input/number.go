@@ -101,7 +101,8 @@ func (v Value) ParsePercentageOf(total int) int {
 // hasThousandsSeparator reports whether text has the form 1,234 or 1.234.
 func hasThousandsSeparator(text string) bool {
 	index := len(text) - 4
-	return index >= 1 && index <= 3 && text[0] != '0' && (text[index] == ',' || text[index] == '.')
+	return index >= 1 && index <= 3 && text[0] != '0' && (text[index] == ',' || text[index] == '.') &&
+		len(strings.TrimRight(text, "0123456789")) == index+1
 }
 
 // reportAmbiguous rejects a number such as 1,234 if its separator is not
@@ -112,11 +113,34 @@ func (v Value) reportAmbiguous() bool {
 		decimalMark, groupMark = ",", "."
 	}
 	if !hasThousandsSeparator(v.text) || !strings.Contains(v.text, groupMark) {
+		v.checkMixedDecimalMarks(decimalMark, groupMark)
 		return false
 	}
 	v.Reportf("ambiguous %s %q; write %q or %q",
 		v.field, v.text, strings.Replace(v.text, groupMark, "", 1), strings.Replace(v.text, groupMark, decimalMark, 1))
 	return true
+}
+
+// checkMixedDecimalMarks rejects each cell such as 1.234 of a table in which another, such as 950,5, has otherMark as its decimal mark.
+func (v Value) checkMixedDecimalMarks(impliedMark, otherMark string) {
+	file := v.source
+	switch {
+	case file.delimiter == 0:
+	case hasThousandsSeparator(v.text) && len(file.groupedCandidates) < MaxErrorsPerFile:
+		file.groupedCandidates = append(file.groupedCandidates, v)
+	case file.otherMarkLine == 0 && strings.Contains(v.text, otherMark):
+		if _, _, isNumber := v.parseNumber(0); isNumber {
+			file.otherMarkLine = v.line
+		}
+	}
+	if file.otherMarkLine == 0 {
+		return
+	}
+	for _, cell := range file.groupedCandidates {
+		cell.Reportf("ambiguous %s %q, since line %d has the decimal mark %q; write %q or %q",
+			cell.field, cell.text, file.otherMarkLine, otherMark, strings.Replace(cell.text, impliedMark, "", 1), cell.text+"0")
+	}
+	file.groupedCandidates = nil
 }
 
 var floatPattern = regexp.MustCompile(`^[-+]?[0-9_.]+([eE][-+]?[0-9]{1,2})?$`)

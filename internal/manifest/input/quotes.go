@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -65,14 +66,19 @@ func (h tableHeader) hasExcessInEveryRow(text []byte) bool {
 
 func areBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
 
+// A number may follow a currency sign, and may precede a unit and further words. An address matches neither pattern.
+var (
+	groupedNumberPattern = regexp.MustCompile(`^\p{Sc}?[1-9]\d{0,2},\d{3}(\.\d+)?\pL*(\pZ|$)`)
+	decimalCommaPattern  = regexp.MustCompile(`^\p{Sc}?\d+,\d+\pL*(\pZ|$)`)
+)
+
 // mayBeSplitNumber takes two adjacent cells of a row with an empty excess. If every row has that, only the form 1,200 is ambiguous.
 func (h tableHeader) mayBeSplitNumber(left, right string) bool {
-	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
-	right, fraction, hasFraction := strings.Cut(right, ".")
-	if hasFraction && !isDigits(fraction) { // such as an address
+	if h.delimiter != ',' {
 		return false
 	}
-	return h.delimiter == ',' && isDigits(left) && isDigits(right) && (hasThousandsSeparator(left+","+right) || !hasFraction && !h.hasTrailingDelimiters())
+	joined := left + "," + right
+	return groupedNumberPattern.MatchString(joined) || !h.hasTrailingDelimiters() && decimalCommaPattern.MatchString(joined)
 }
 
 // checkCellCount rejects a row whose number of cells shows that its values are in other columns than intended.

@@ -118,6 +118,8 @@ type parsedRow struct {
 
 var errSeveralRows = errors.New(`a quote opens a cell that includes the next rows; remove the quote, or write it as """"`)
 
+var errTruncatedRow = errors.New("the last row lacks cells and a line ending, so the file may be truncated; if it is complete, end it with a line break")
+
 // parseRows takes the text after header. It ends after errRowTooLarge, and continues after other errors.
 func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
 	const cellsPerAllocation = 1024
@@ -125,8 +127,16 @@ func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
 	return func(yield func(parsedRow) bool) {
 		reader := newCSVReader(text, header.delimiter)
 		var storage []string // one allocation holds the cells of many rows
+		// A short row shows that the writer omits empty cells, so a last row of that length may be complete.
+		minCellCount := header.countColumns()
 		for {
 			row, exists := reader.parseRow(text, header)
+			if row.err == nil && len(row.cells) < minCellCount && !areBlank(row.cells) {
+				minCellCount = len(row.cells)
+				if lastByte := text[reader.InputOffset()-1]; lastByte != '\n' && lastByte != '\r' {
+					row.err = errTruncatedRow
+				}
+			}
 			if len(row.cells) > len(storage) {
 				storage = make([]string, len(row.cells)+cellsPerAllocation)
 			}

@@ -28,7 +28,8 @@ func TestReadTableAcceptsSpreadsheetDialects(t *testing.T) {
 	for name, content := range map[string]string{
 		"clean":             clean,
 		"UTF-16":            utf16,
-		"BOM and quotes":    "\ufeff\"name\", \"idle_watts\",port\r\na, \"1,5\",80.0\r\nb,2",
+		"BOM and quotes":    "\ufeff\"name\", \"idle_watts\",port\r\na, \"1,5\",80.0\r\nb,2,",
+		"omitted last cell": "name,idle_watts,port\na,1.5,80\nb,2\n",
 		"semicolons":        "sep=;\nname;idle_watts;port\na;1,500;80\n;;\nb;2;\n",
 		"tabs, reordered":   "Port\tNAME\tIdle Watts\n80\t\"a\"\t1.5\n\tb\t2\n",
 		"title and spaces":  "Machines, by name\n,,\n\n name , idle_watts , port ,\n a , 1.5 , 80 ,\n\n b ,2,,\n",
@@ -130,5 +131,55 @@ func TestMisplacedRowsAndCellsAreRefused(t *testing.T) {
 	} {
 		_, err := readTable(t, content)
 		inputtest.CheckErrors(t, err, expected)
+	}
+}
+
+// MA10
+func TestSplitNumberWithAUnitIsRefused(t *testing.T) {
+	const header = "name,port,idle_watts,note\n"
+	for _, content := range []string{
+		header + "a,,1,200 W,\n", header + "a,,1,200W,\n", header + "a,,1,200.5\u00a0W (peak),\n", header + "a,,1,200 ,\n",
+		header + "a,,950,5 W,\nb,,2,\n", "name,price,idle_watts,port\na,$1,200,60,\n",
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, ":2: the row has more cells than the header")
+	}
+	for _, note := range []string{"192.168.0.1", "2a00::1", "2024-01-31", `19" rack`, "100-a"} {
+		actual, err := readTable(t, header+"a,,150,"+note+",\nb,,2,\n")
+		inputtest.CheckErrors(t, err)
+		inputtest.CheckEqual(t, []string{"a 150 0", "b 2 0"}, actual)
+	}
+}
+
+// MA10
+func TestGroupedNumberBesideAnotherDecimalMarkIsRefused(t *testing.T) {
+	for content, expected := range map[string][]string{
+		"name\tidle_watts\na\t1.200\nb\t950,5\n":     {`:2: ambiguous idle_watts "1.200", since line 3 has the decimal mark ","; write "1200" or "1.2000"`},
+		"name,idle_watts\na,\"950,5\"\nb,1.200\n":    {`:3: ambiguous idle_watts "1.200", since line 2`},
+		"name;idle_watts\na;1,200\nb;950.5\n":        {`:2: ambiguous idle_watts "1,200", since line 3`},
+		"name|idle_watts\na|1.200\nb|1.300\nc|0,5\n": {":2: ambiguous", ":3: ambiguous"},
+		"name|idle_watts\na|1.200\nb|n,a\n":          {":3: invalid idle_watts"},
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, expected...)
+	}
+	for _, rows := range []string{"a\t1.200\nb\t950.5\n", "a\t1.2000\nb\t950,5\n", "a\t1.2e0\nb\t950,5\n"} {
+		actual, err := readTable(t, "name\tidle_watts\n"+rows)
+		inputtest.CheckErrors(t, err)
+		inputtest.CheckEqual(t, []string{"a 1.2 0", "b 950.5 0"}, actual)
+	}
+}
+
+// MA10
+func TestTruncatedLastRowIsRefused(t *testing.T) {
+	const header = "name,idle_watts,port"
+	for _, rows := range []string{"\na,1,80\nb,60", "\ra,1,\rb", "\n,\nb,60"} {
+		_, err := readTable(t, header+rows)
+		inputtest.CheckErrors(t, err, ":3: the last row lacks cells and a line ending")
+	}
+	for _, rows := range []string{"\na,1,\nb,600,", "\na,1\nb,600", ",\na,1,,\nb,600,", "\r\na,1,\r\nb,600\r", "\na,1,\nb,600,\n "} {
+		actual, err := readTable(t, header+rows)
+		inputtest.CheckErrors(t, err)
+		inputtest.CheckEqual(t, []string{"a 1 0", "b 600 0"}, actual)
 	}
 }

@@ -51,6 +51,11 @@ func (v Value) IsSet() bool { return v.text != "" || v.isCollection() }
 // IsDeclared is like IsSet, but also true for the empty string.
 func (v Value) IsDeclared() bool { return v.IsSet() || v.node != nil && v.node.Tag != nullTag }
 
+// IsBlank reports whether a key or a list item is followed by no value, not even by null.
+func (v Value) IsBlank() bool {
+	return v.node != nil && v.node.Tag == nullTag && v.node.Value == "" && v.node.Style&yaml.TaggedStyle == 0
+}
+
 // IsMapping reports whether the value is a mapping.
 func (v Value) IsMapping() bool { return v.node != nil && v.node.Kind == yaml.MappingNode }
 
