@@ -319,3 +319,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The checker reported a lost record for a new oneshot](seeds-oneshot-declared-again.md)
 - [A plan change during a warmup ended the reserve of a stopped instance](scheduler-52-warmup-ends-a-stop-reserve.md)
 - [Suspensions of healthy machines sustained the overload that caused them](drill-suspensions-sustain-an-overload.md)
+- [After a move, `lumen status` suggested the start of a service that no stop held](reading-start-suggested-after-move.md)

@@ -70,9 +70,11 @@ func (d *Diagnosis) addStopTarget(found *stopTargets, stopped target.Target, eve
 	hasHeld, hasOther, hasPending := false, false, false
 	for id := range d.state.ListControlled(&ledger.Control{Action: ledger.ActionStop, Target: stopped, IncludesHandedOver: true}) {
 		isHeld := d.state.GetInstance(id).IsHeld()
-		hasHeld, hasOther, hasPending = hasHeld || isHeld, hasOther || !isHeld, hasPending || d.isStopPending(id)
+		// A stop also holds removed rows, such as the origin of an earlier move, which no start runs again.
+		hasHeld = hasHeld || isHeld && !d.state.GetPlacement(id).IsRemoved
+		hasOther, hasPending = hasOther || !isHeld, hasPending || d.isStopPending(id)
 	}
-	if hasHeld {
+	if hasHeld || hasPending {
 		found.attribution, found.starts = cmp.Or(found.attribution, formatAttribution(event)), append(found.starts, []string{"start", event.Target})
 	}
 	if hasPending && !hasOther {
