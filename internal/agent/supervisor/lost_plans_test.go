@@ -68,3 +68,39 @@ func TestKnownLostDirectoryOfAnEarlierReleaseIsNotDetected(t *testing.T) {
 	waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
 	testsupport.ExpectKnownIssue(t, m.getPhases(grant)[0].IsOpen(), "db starts in db-5000-0, although an earlier release ran it in db-5001-0")
 }
+
+// The lost plan gave the second instance db-0-1. The recovered plan gives it the directory of the first.
+func TestKnownLostDirectoryOfAnInstanceWithoutAPortIsNotDetected(t *testing.T) {
+	t.Parallel()
+	former, present := newShellSpec(readyDaemonScript), newShellSpec(readyDaemonScript)
+	present.Index = 1
+	m, grant := newTestMachine(t, former, present), region.Grant{Instance: 1, Generation: 1}
+	m.reopen()
+	m.Launch(grant)
+	m.waitForLastPhase(grant, region.PhaseRunning)
+	m.expectDirectory(grant, "db-0-1")
+	m.Stop(grant)
+	m.waitForLastPhase(grant, region.PhaseExited)
+
+	former.IsRemoved, present.InheritsDirectory = true, true
+	m.settings.Specs = map[region.InstanceID]Spec{0: former, 1: present}
+	m.reopen()
+	grant.Generation = region.Epoch(1).GetBaseGeneration() + 1
+	m.Launch(grant)
+	waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
+	_, err := os.Stat(filepath.Join(m.getInstancesDirectory(), "db-0-0"))
+	testsupport.ExpectKnownIssue(t, m.getPhases(grant)[0].IsOpen() && err == nil, "db starts in db-0-0, although it ran in db-0-1")
+}
+
+func TestKnownProcessOfAnEarlierEpochWithoutEnvironmentIsAdoptedAsAnotherService(t *testing.T) {
+	t.Parallel()
+	launched := newShellSpec("exec env -i /bin/sh -c ': >ready; exec sleep 600'")
+	m, other := launchOne(t, launched), launched
+	m.expectPhases(region.PhaseRunning)
+	m.loseSavedState()
+	other.ServiceName = "other"
+	m.settings.Specs, m.settings.BaseGeneration = map[region.InstanceID]Spec{firstGrant.Instance: other}, region.Epoch(1).GetBaseGeneration()+1
+	m.reopenExpecting(region.PhaseAdopted)
+	adopted, isIdentified := m.GetAdoptedSpecs()[firstGrant]
+	testsupport.ExpectKnownIssue(t, !isIdentified || adopted.IsSameInstance(other), "the inventory has the process of db under the ID of another service")
+}

@@ -1,6 +1,10 @@
 package supervisor
 
 import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -44,4 +48,30 @@ func TestKnownDaemonWithoutMarkerRecordOrEnvironmentIsNotAdopted(t *testing.T) {
 	m.expectPhases(region.PhaseRunning)
 	m.loseSavedState()
 	testsupport.ExpectKnownIssue(t, len(m.reopen()) == 0, "the inventory omits a live daemon")
+}
+
+func TestKnownDaemonWithoutMarkerRecordOrRSSLimitIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	m := launchOne(t, newShellSpec(eraseMarkerScript+"prlimit --pid $$ --rss=1000000; : >ready; exec sleep 600"))
+	defer m.openPIDFile("pid").sendSignal(unix.SIGKILL)
+	m.expectPhases(region.PhaseRunning)
+	m.loseSavedState()
+	testsupport.ExpectKnownIssue(t, len(m.reopen()) == 0, "the inventory omits a live daemon")
+}
+
+// A restarted agent opens its supervisor with the specs of the plan, which has no replacements.
+func TestKnownReplacementWithoutMarkerOrRecordIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(t)
+	m.reopen()
+	grant := m.addReplacement(0, newShellSpec(eraseMarkerScript+": >ready; exec sleep 600"))
+	m.Launch(grant)
+	m.waitForLastPhase(grant, region.PhaseRunning)
+	content, err := os.ReadFile(filepath.Join(m.buildPaths(grant.Instance).dataDirectory, "pid"))
+	requireSuccess(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, unix.Kill(pid, unix.SIGKILL)) }()
+	m.loseSavedState()
+	testsupport.ExpectKnownIssue(t, len(m.reopen()) == 0, "the inventory omits a live replacement")
 }

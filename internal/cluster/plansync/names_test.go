@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
+	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -72,4 +73,25 @@ func TestKnownRestartedSyncBindsASoftEdgeToTheDefaultNamespace(t *testing.T) {
 	r.putMailPods("smtp")
 	r.expectPlan("")
 	testsupport.ExpectKnownIssue(t, strings.Contains(formatDeclarations(r.active), "smtp.mail(1 n1 ~db)"), "the soft edge to db.mail, which has no pod, passes to db")
+}
+
+func TestKnownNamesakeThatAppearsWhileTheSyncIsDownTakesTheService(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.testCluster = newShopCluster()
+	r.PutItem(buildControlledPod("StatefulSet", "n1"))
+	imported, err := r.Import(r.active)
+	inputtest.CheckErrors(t, err)
+	testsupport.ExpectKnownIssue(t, strings.Contains(fmt.Sprint(imported.Notes), "is named db_replicaset"), "a new StatefulSet takes the service db from a Deployment")
+}
+
+// The admission policy derives the argument of lumend wait from the name of the owner, without its kind.
+func TestKnownPodsOfNamesakeControllersWaitAsOneService(t *testing.T) {
+	c := newTestCluster()
+	for _, kind := range []string{"StatefulSet", "DaemonSet"} {
+		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-%s", "ownerReferences": [{"kind": %q, "name": "db"}]},
+			"spec": {"nodeName": "n1", "initContainers": [{"name": "lumen-wait", "command": ["lumend", "wait", "--address=10.1.0.1", "db"]}]}}`, strings.ToLower(kind), kind)))
+	}
+	imported, err := c.Import(nil)
+	inputtest.CheckErrors(t, err)
+	testsupport.ExpectKnownIssue(t, len(imported.Services) == 2, "the pods of two services wait for the grants of db")
 }

@@ -142,3 +142,13 @@ func TestServingTimeOmitsTheWaitForAnAbandonedMachine(t *testing.T) {
 		t.Errorf("serving_seconds = %v, expected 1", actual)
 	}
 }
+
+func TestKnownStallsOmitAnInstanceThatCanNeverStart(t *testing.T) {
+	declared, played := historytest.LoadRegion(t, `{name: db, machines: [m2]}, {name: app, machines: [m1], depends_on: [db]}`, "")
+	played.Boot[1] = scenario.Never
+	result := NewTracker(topology.New(declared), played, 0, 1).Finish(historytest.ToInstant(3600))
+	if result.ServicesUnserved != 2 {
+		t.Fatalf("services_unserved = %d, expected 2", result.ServicesUnserved)
+	}
+	testsupport.ExpectKnownIssue(t, len(result.Stalls) == 0, "stalls is empty although app waits for a dead machine")
+}
