@@ -117,7 +117,11 @@ func TestMovesKeepEachDirectoryWithOneInstance(t *testing.T) {
 			}
 			index, destination := rapid.IntRange(0, len(placements)-1).Draw(r, "index"), rapid.SampledFrom(free).Draw(r, "destination")
 			kind := rapid.SampledFrom([]string{"move", "move", "rollback", "resize"}).Draw(r, "kind")
-			if kind == "resize" { // in a manifest, the origin of a restored move would mean the moved instance
+			// In a manifest, the origin of a restored move would mean the moved instance, not the sibling that is there now.
+			if kind == "resize" && len(placements) == 2 && slices.ContainsFunc(active.Moves, func(move plan.Move) bool {
+				ids := active.Services[0].Instances
+				return move.Destination == ids[index] && active.GetPlacement(move.Origin) == active.GetPlacement(ids[1-index])
+			}) {
 				h.applyManifests(strings.Join(placements, " "))
 			}
 			switch {

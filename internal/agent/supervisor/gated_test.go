@@ -173,5 +173,9 @@ func TestStartingInstanceKeepsItsProbeBehindOpenGate(t *testing.T) {
 		if starting.followPlanProbe() {
 			t.Errorf("a starting %v instance got the probe of the new plan, expected that of its grant", serviceType)
 		}
+		starting.record.IsStopWithdrawn = true
+		if !starting.followPlanProbe() {
+			t.Errorf("after a withdrawn stop, a starting %v instance kept its probe, expected that of the new plan", serviceType)
+		}
 	}
 }

@@ -40,6 +40,8 @@ func TestFormerDeploymentRegainsItsServiceExceptFromAStatefulSet(t *testing.T) {
 		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
 		r.PutItem(buildPod("db", 1, "n1"))
 		r.expectPlan("n1@a n2@b "+expected.services+" web(1 n1 n2 >db)", expected.note)
+		r.DeleteItem(buildPod("db", 1, ""))
+		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
 	}
 }
 

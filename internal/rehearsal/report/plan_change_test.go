@@ -44,6 +44,20 @@ func TestEachGrantIsCheckedAgainstItsOwnPlan(t *testing.T) {
 	}
 }
 
+func TestPlanChangeDuringARecoveryIsMeasuredAgainstTheNewPlan(t *testing.T) {
+	log := newBootedLog(t, chainRegion, 0, 1)
+	log.startInstance(0, 20*time.Second, 0)
+	log.grantInstances(0, 1)
+	log.activatePlan(t, strings.NewReplacer("db", "cache", "600", "300").Replace(chainRegion))
+	log.reportPhase(time.Second, 1, region.PhaseRunning)
+	log.startInstance(0, 2*time.Second, regiontest.FindInstance(log.Plan(), "cache/0"))
+	report := log.buildReport(t)
+	expectSummary(t, report, false, "serving_seconds         24.000")
+	if services := report.Services; len(services) != 2 || services[0].Name != "app" || services[1].Name != "cache" {
+		t.Errorf("the services are %+v, expected app and cache", services)
+	}
+}
+
 func TestGrantsAreCheckedAfterTheRemovalOfAMachine(t *testing.T) {
 	log := newTestLog(regiontest.CompilePlan(t, chainRegion)).recoverChain()
 	log.activatePlan(t, strings.Replace(regiontest.TwoMachines, "- {name: m1", "# ", 1)+"services: [{name: cache, machines: [m2]}]")
