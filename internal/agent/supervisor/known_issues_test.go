@@ -34,3 +34,22 @@ func TestKnownUnitOfAnUnreadableListenerIsNotFound(t *testing.T) {
 	hideProcesses(t, os.Getpid())
 	testsupport.ExpectKnownIssue(t, len(listListenerCgroups(inodes)) == 0, "a shutdown finds no unit of the listener")
 }
+
+func TestKnownDeletedCallerWithoutSandboxKeepsItsInstanceInARecovery(t *testing.T) {
+	t.Parallel()
+	m := newTestMachine(t, newPodSpec(1))
+	m.settings.IsGateOpen = func() bool { return false }
+	m.reopen()
+	closesGrant := func(pod CallerRecord) bool {
+		a := m.newAttempt(record{Generation: firstGrant.Generation, Phase: region.PhaseUnready, Caller: pod})
+		a.noteDeletedPod()
+		return hasFired(a.gated.exited)
+	}
+	sandboxed := newDeletedPod("db-0")
+	sandboxed.Sandbox = createSandbox(t)
+	requireSuccess(t, os.Remove(sandboxed.Sandbox.Path))
+	if !closesGrant(sandboxed) {
+		t.Fatal("the grant of a pod stays open after the removal of its sandbox")
+	}
+	testsupport.ExpectKnownIssue(t, !closesGrant(newDeletedPod("db-0")), "the grant of a deleted pod in the host's network stays open")
+}
