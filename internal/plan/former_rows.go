@@ -72,7 +72,7 @@ func (s *Successor) NoteEarlierPlans(plans iter.Seq[*Plan]) {
 	maps.Copy(laterRows, s.active.laterRows)
 	traced.laterRows, s.active = laterRows, &traced
 	for id, row := range traced.Instances {
-		if row.IsRemoved && traced.Services[row.Service].mayHaveData() && !isTraced[region.InstanceID(id)] {
+		if row.IsRemoved && traced.Services[row.Service].MayHaveData() && !isTraced[region.InstanceID(id)] {
 			s.next.hasUntracedRows = true
 			break
 		}
@@ -170,7 +170,7 @@ func (s *Successor) precedesLaterDuplicate(id region.InstanceID) bool {
 // placement. Without its row, such an instance would be declared again in the directory of id.
 func (s *Successor) listPreferredDuplicates(id region.InstanceID) []region.InstanceID {
 	row := s.active.Instances[id]
-	if service := &s.next.Services[row.Service]; service.Admission == Removed || !service.mayHaveData() || s.next.Machines[row.Machine].IsRemoved {
+	if service := &s.next.Services[row.Service]; service.Admission == Removed || !service.MayHaveData() || s.next.Machines[row.Machine].IsRemoved {
 		return nil
 	}
 	return slices.DeleteFunc(s.active.listRemovedDuplicates(row), func(other region.InstanceID) bool {
@@ -206,7 +206,7 @@ func (s *Successor) findFormerRow(placement Placement, isTaken map[region.Instan
 func (s *Successor) listFormerRows(id region.InstanceID, machine region.MachineID) (rows []region.InstanceID) {
 	isOfSibling := func(row region.InstanceID) bool { return s.active.findPresentRow(row) != id }
 	for _, row := range s.active.ListHostedInstances(machine)[len(s.active.Machines[machine].Instances):] {
-		if !isOfSibling(row) && s.active.GetService(id).mayHaveData() && !s.hasProcess(row) && !slices.ContainsFunc(s.active.ListDirectoryUsers(row), isOfSibling) {
+		if !isOfSibling(row) && s.active.GetService(id).MayHaveData() && !s.hasProcess(row) && !slices.ContainsFunc(s.active.ListDirectoryUsers(row), isOfSibling) {
 			rows = append(rows, row)
 		}
 	}

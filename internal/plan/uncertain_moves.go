@@ -23,7 +23,7 @@ func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 	lacksOrphans := len(s.movesToNewRows) > 0 && active.lacksOrphanDirectories()
 	for _, move := range s.movesToNewRows {
 		placement, owner := p.getRowPlacement(move.Destination), p.GetDirectoryOwner(move.Destination)
-		if !p.Services[placement.Service].mayHaveData() || placement.Machine == active.Instances[move.Origin].Machine {
+		if !p.Services[placement.Service].MayHaveData() || placement.Machine == active.Instances[move.Origin].Machine {
 			continue
 		}
 		ownerPlacement := p.getRowPlacement(owner)
@@ -44,8 +44,8 @@ func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 	return moves
 }
 
-// mayHaveData is false for a stateless service, and for one whose supervisor has the data.
-func (s *Service) mayHaveData() bool {
+// MayHaveData is false for a stateless service, and for one whose supervisor has the data.
+func (s *Service) MayHaveData() bool {
 	return s.Type != manifest.TypeGated && s.Replace != manifest.ReplaceAlways
 }
 

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,22 +15,29 @@ import (
 
 // lumen recover can lose plan versions, and a newly provisioned agent has no former plan to compare with the present one.
 // Only the data directories and the processes themselves then show what the lost plans had assigned.
+// The same holds for a renamed machine, which is a new one to the plan.
 
 const (
 	lastLaunchFile   = "last-launch"
-	lastLaunchFormat = "port %05d generation %010d\n" // of fixed width, so that an update needs no truncation
+	lastLaunchFormat = "port %05d generation %010d\nmachine %08x\n" // of fixed width, so that an update needs no truncation
 )
 
 // lastLaunch describes the newest launch in a data directory.
 type lastLaunch struct {
-	port       uint16
-	generation region.Generation
+	port        uint16
+	generation  region.Generation
+	machineHash uint32
+}
+
+func (s *Supervisor) hashMachineName() uint32 {
+	return crc32.ChecksumIEEE([]byte(strings.ToLower(s.config.MachineName)))
 }
 
 // readLastLaunch returns the zero value if the file is absent or damaged.
 func (s *Supervisor) readLastLaunch(directoryName string) (launch lastLaunch) {
 	content, _ := os.ReadFile(filepath.Join(s.getInstancesDirectory(), directoryName, lastLaunchFile))
-	if _, err := fmt.Sscanf(string(content), lastLaunchFormat, &launch.port, &launch.generation); err != nil {
+	launch.machineHash = s.hashMachineName() // its line is optional
+	if fieldCount, _ := fmt.Sscanf(string(content), lastLaunchFormat, &launch.port, &launch.generation, &launch.machineHash); fieldCount < 2 {
 		return lastLaunch{}
 	}
 	return launch
@@ -41,7 +49,7 @@ func (a *attempt) claimDataDirectory() error {
 		return a.prepareDataDirectory()
 	}
 	if name := a.findLostDirectory(); name != "" {
-		return fmt.Errorf("before lumen recover, port %d had the data directory %s, but the plan gives it %s; move %[3]s away and give %[2]s its name, "+
+		return fmt.Errorf("before lumen recover or under another machine name, port %d had the data directory %s, but the plan gives it %s; move %[3]s away and give %[2]s its name, "+
 			"or move %[2]s away if its data is outdated", a.spec.Port, name, a.paths.directoryName)
 	}
 	if err := a.prepareDataDirectory(); err != nil {
@@ -49,7 +57,7 @@ func (a *attempt) claimDataDirectory() error {
 	}
 	file, err := os.OpenFile(filepath.Join(filepath.Dir(a.paths.dataDirectory), lastLaunchFile), os.O_WRONLY|os.O_CREATE, fileMode)
 	if err == nil {
-		_, err = fmt.Fprintf(file, lastLaunchFormat, a.spec.Port, a.grant.Generation)
+		_, err = fmt.Fprintf(file, lastLaunchFormat, a.spec.Port, a.grant.Generation, a.supervisor.hashMachineName())
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil { // a full disk must not prevent the launch
@@ -59,12 +67,9 @@ func (a *attempt) claimDataDirectory() error {
 }
 
 // findLostDirectory returns the directory in which the attempt's service and port ran last, if that was in an earlier
-// epoch and no row of the plan gives it to them. Otherwise it returns "".
+// epoch or under another machine name, and no row of the plan gives it to them. Otherwise it returns "".
 func (a *attempt) findLostDirectory() (directoryName string) {
-	s, epoch := a.supervisor, a.grant.Generation.Epoch()
-	if epoch == 0 {
-		return ""
-	}
+	s := a.supervisor
 	var newest lastLaunch
 	entries, _ := os.ReadDir(s.getInstancesDirectory()) // the launch reports the failure
 	for _, entry := range entries {
@@ -76,7 +81,8 @@ func (a *attempt) findLostDirectory() (directoryName string) {
 			directoryName, newest = entry.Name(), launch
 		}
 	}
-	if directoryName == "" || newest.generation.Epoch() >= epoch || s.readLastLaunch(a.paths.directoryName) == newest {
+	isKnownToPlan := newest.generation.Epoch() >= a.grant.Generation.Epoch() && newest.machineHash == s.hashMachineName()
+	if directoryName == "" || isKnownToPlan || s.readLastLaunch(a.paths.directoryName) == newest {
 		return ""
 	}
 	table := s.specs.Load()

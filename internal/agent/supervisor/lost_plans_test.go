@@ -40,6 +40,23 @@ func TestLaunchRefusesAnotherDirectoryThanThatOfALostPlan(t *testing.T) {
 	m.waitForLastPhase(grant, region.PhaseRunning)
 }
 
+func TestRenamedMachineRefusesAnotherDirectory(t *testing.T) {
+	for machineName, isRefused := range map[string]bool{"M1": false, "m1-new": true} {
+		m, grant := newMachineWithLostPlan(t)
+		m.settings.MachineName, grant.Generation = machineName, firstGrant.Generation+1
+		m.reopen()
+		m.Launch(grant)
+		if !isRefused {
+			m.waitForLastPhase(grant, region.PhaseRunning)
+			continue
+		}
+		waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
+		if actual, expected := fmt.Sprint(m.GetDiagnosis(1)), "had the data directory db-5001-0"; !strings.Contains(actual, expected) {
+			t.Errorf("GetDiagnosis() = %s, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestRenamedDirectoryBlocksNoLaunch(t *testing.T) {
 	m, grant := newMachineWithLostPlan(t)
 	path := filepath.Join(m.getInstancesDirectory(), "db-5001-0")

@@ -2,8 +2,10 @@ package planchange
 
 import (
 	"fmt"
+	"slices"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -19,5 +21,32 @@ func (b *builder) checkDirectories(next *plan.Plan, request *client.PlanChange) 
 				formatLocation(next, change.Destination), b.Active.Plan.FormatInstance(change.Origin), next.Machines[row.Machine].Name, row.Port)
 		}
 	}
+	if request.Manifest != nil {
+		if err := checkMovedPortChanges(b.Active.Plan, next); err != nil {
+			return err
+		}
+	}
 	return b.State.CheckDirectoriesKept(next)
+}
+
+// checkMovedPortChanges fails if next ends a move only because the manifest has another port on the former machine.
+// The instance would return there with an empty data directory.
+func checkMovedPortChanges(active, next *plan.Plan) error {
+	hasUser := func(compiled *plan.Plan, row plan.Instance, owner region.InstanceID) bool {
+		return slices.ContainsFunc(compiled.ListLocalInstances(row.Machine, row.Service), func(id region.InstanceID) bool { return compiled.GetDirectoryOwner(id) == owner })
+	}
+	for _, move := range active.Moves {
+		origin, destination := active.Instances[move.Origin], active.Instances[move.Destination]
+		if next.IsDeclared(move.Origin) || !next.Services[origin.Service].MayHaveData() || hasUser(next, destination, active.GetDirectoryOwner(move.Destination)) {
+			continue
+		}
+		for _, id := range next.ListLocalInstances(origin.Machine, origin.Service) {
+			if !hasUser(active, origin, next.GetDirectoryOwner(id)) {
+				return fmt.Errorf("lumen move has put %s on %s, and %s would replace it without its data; declare its present machine, "+
+					"or first apply a manifest with its former port and --revert-moves, or one without it",
+					active.FormatInstance(move.Destination), active.Machines[destination.Machine].Name, formatLocation(next, id))
+			}
+		}
+	}
+	return nil
 }

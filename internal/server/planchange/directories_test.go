@@ -33,6 +33,23 @@ func TestChoiceBetweenTwoUsedDirectoriesIsRefused(t *testing.T) {
 	}
 }
 
+func TestPortChangeDoesNotUndoAMove(t *testing.T) {
+	l := newTestLeader(t)
+	declareJob := func(fields string) *client.CompiledManifest {
+		return compileManifest(t, firstServices+", {name: job, "+fields+"}", "first")
+	}
+	l.changePlan(client.PlanChange{Manifest: declareJob("port: 70, machines: [m1]")})
+	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2"}})
+	for _, revertsMoves := range []bool{false, true} {
+		l.expectRefusal(client.PlanChange{Manifest: declareJob("port: 71, machines: [m1]"), RevertMoves: revertsMoves}, "lumen move has put job/0 on m2")
+	}
+	for _, fields := range []string{"port: 70, machines: [m1]", "port: 71, machines: [m2]", "port: 71, machines: [m1, m2]", "port: 71, machines: [m1], replace: always"} {
+		if _, err := Prepare(l.Base, &client.PlanChange{Manifest: declareJob(fields), RevertMoves: true}, 1); err != nil {
+			t.Errorf("%s: Prepare() = %v, expected no error", fields, err)
+		}
+	}
+}
+
 func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
 	l := newTestLeader(t)
 	l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m1]}, {name: job, machines: [m1]}")})
