@@ -86,19 +86,20 @@ type Core struct {
 	view         *readyset.View
 	subscription *feed.Subscription
 
-	epoch         region.Epoch         // of the only ledger that the agent believes
-	assignment    *protocol.Assignment // as of the view's index; nil before the first update
-	registration  region.LedgerIndex   // 0 until the ledger has accepted this process
-	hasAdopted    bool                 // an output has had HasRegistered
-	grants        map[region.InstanceID]localGrant
-	sequence      region.Sequence
-	acknowledged  region.Sequence
-	unreported    []region.InstanceID // changed after the acknowledged sequence number
-	observed      []region.InstanceID // probed without a grant
-	previousStops []region.Grant      // the orders that takeStops saw last
-	unreadyTimers []unreadyTimer
-	isAtGate      bool
-	isUnchecked   bool
+	epoch              region.Epoch         // of the only ledger that the agent believes
+	assignment         *protocol.Assignment // as of the view's index; nil before the first update
+	registration       region.LedgerIndex   // 0 until the ledger has accepted this process
+	hasAdopted         bool                 // an output has had HasRegistered
+	grants             map[region.InstanceID]localGrant
+	sequence           region.Sequence
+	acknowledged       region.Sequence
+	unreported         []region.InstanceID // changed after the acknowledged sequence number
+	observed           []region.InstanceID // probed without a grant
+	previousStops      []region.Grant      // the orders that takeStops saw last
+	unreadyTimers      []unreadyTimer
+	isAtGate           bool
+	isUnchecked        bool
+	mayAwaitSuspension bool // unchecked since a pause that exceeded feed.MachineTimeout
 
 	loadedReplacements ReplacementSet
 	callers            callerTable
@@ -350,6 +351,7 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 
 func (c *Core) addMachineState(request *protocol.Request) {
 	switch {
+	case c.registration != 0 && c.withholdsHeartbeats():
 	case c.registration != 0:
 		report := ledger.Report{
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listUnreportedStates()),

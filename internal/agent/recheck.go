@@ -23,8 +23,11 @@ func (w *pauseWatch) checkForPause(now clock.Instant, core *Core, runner supervi
 	if w.lastPass == 0 || now.Sub(w.lastPass) > maxLoopInterval {
 		w.isOutdated, w.checked = true, nil
 	}
+	if w.lastPass != 0 && now.Sub(w.lastPass) > feed.MachineTimeout {
+		core.mayAwaitSuspension = true
+	}
 	w.lastPass = now
-	if w.isOutdated && core.hasAdopted && !core.IsConfirmed() {
+	if w.isOutdated && core.hasAdopted && (!core.IsConfirmed() || core.mayAwaitSuspension) {
 		w.isOutdated, w.checked = false, runner.Recheck()
 	}
 	select {
@@ -40,8 +43,11 @@ func (c *Core) SetUnchecked(isUnchecked bool) {
 	if c.isUnchecked && !isUnchecked {
 		c.subscription.MarkDirty()
 	}
-	c.isUnchecked = isUnchecked
+	c.isUnchecked, c.mayAwaitSuspension = isUnchecked, c.mayAwaitSuspension && isUnchecked
 }
+
+// withholdsHeartbeats reports whether a heartbeat could cancel a suspension that an overloaded leader has postponed.
+func (c *Core) withholdsHeartbeats() bool { return c.mayAwaitSuspension && c.IsConfirmed() }
 
 // getAttestedIndex returns the ledger index as of which a heartbeat attests the reported states.
 func (c *Core) getAttestedIndex() region.LedgerIndex {

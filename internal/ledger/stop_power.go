@@ -55,17 +55,29 @@ func (s *State) trimStopReserves() {
 	}
 }
 
-// computeSteadyHeadrooms returns what each budget leaves if the starts, and the instances with HadPowerAtStop, have their steady draw.
+// computeSteadyHeadrooms returns what each budget leaves once the preparations have ended, and the starts and the
+// instances with HadPowerAtStop have their steady draw.
 func (s *State) computeSteadyHeadrooms() []region.Milliwatts {
 	headrooms := make([]region.Milliwatts, len(s.plan.Domains))
 	for domain := range region.DomainID(len(headrooms)) {
 		headrooms[domain] = s.GetBudget(domain) - s.GetDraw(domain)
 	}
+	addHeadroom := func(id region.InstanceID, watts region.Milliwatts) {
+		for _, domain := range s.plan.GetDomainPath(s.GetPlacement(id).Machine) {
+			headrooms[domain] += watts
+		}
+	}
 	for id := range region.InstanceID(len(s.instances)) {
-		if s.plan.IsDeclared(id) && (s.HadPowerAtStop(id) || s.instances[id].Phase.DrawsStartWatts()) {
-			for _, domain := range s.plan.GetDomainPath(s.plan.Instances[id].Machine) {
-				headrooms[domain] += s.GetInstanceDraw(id) - s.plan.GetService(id).GetSteadyWatts()
-			}
+		if s.plan.IsDeclared(id) && s.HadPowerAtStop(id) || s.instances[id].Phase.DrawsStartWatts() {
+			addHeadroom(id, s.GetInstanceDraw(id)-s.plan.GetService(id).GetSteadyWatts())
+		}
+		if s.IsPreparing(id) {
+			addHeadroom(id, s.GetPreparationDraw(id))
+		}
+	}
+	for id, record := range s.replacements {
+		if record.Phase.DrawsStartWatts() {
+			addHeadroom(id, s.GetInstanceDraw(id)-s.plan.GetService(id.Original()).GetSteadyWatts())
 		}
 	}
 	return headrooms

@@ -126,8 +126,8 @@ func findSequence(state *ledger.State, demands, formerDraws []region.Milliwatts,
 	return found
 }
 
-// searchSequence returns the sequence with the smallest losses. Among equals it prefers the lowest countSplitGroups,
-// then preferredSteps, which may be nil, and then large surges first, which fits the most.
+// searchSequence returns the sequence with the smallest losses. Among equals it prefers the lowest countSplitGroups
+// that soft edges permit, then preferredSteps, which may be nil, and then large surges first, which fits the most.
 func searchSequence(state *ledger.State, present *outlook, capacities map[region.DomainID]region.Milliwatts, preferredSteps []step) *sequence {
 	compiled := state.Plan()
 	services := sortByPriority(compiled, sortByRemainingPath(compiled))
@@ -151,9 +151,12 @@ func searchSequence(state *ledger.State, present *outlook, capacities map[region
 			}
 		}
 		builders.Wait()
-		best = slices.MinFunc(sequences, func(a, b *sequence) int {
-			return cmp.Or(compareLosses(a, b), a.countSplitGroups()-b.countSplitGroups())
-		})
+		best = slices.MinFunc(sequences, compareLosses)
+		for _, other := range sequences { // a gate would keep a group waiting for a soft dependency that follows it
+			if compareLosses(other, best) == 0 && other.countSplitGroups() < best.countSplitGroups() && followsSoftEdges(compiled, other.steps) {
+				best = other
+			}
+		}
 	}
 	if best.losses == [priorityCount]loss{} && best.countSplitGroups() == 0 {
 		return best

@@ -85,3 +85,17 @@ func sortByMinReadyWatts(compiled *plan.Plan, services []region.ServiceID) []reg
 	}
 	return slices.SortedStableFunc(slices.Values(services), func(a, b region.ServiceID) int { return cmp.Compare(getWatts(a), getWatts(b)) })
 }
+
+// followsSoftEdges reports whether the first step of each service follows that of every dependency.
+func followsSoftEdges(compiled *plan.Plan, steps []step) bool {
+	hasBegun := make([]bool, len(compiled.Services))
+	for _, next := range steps {
+		hasBegun[next.service] = true
+		for _, id := range compiled.Services[next.service].Dependencies {
+			if dependency := compiled.Edges[id].To; !hasBegun[dependency] && compiled.Services[dependency].Admission == plan.Admitted {
+				return false
+			}
+		}
+	}
+	return true
+}

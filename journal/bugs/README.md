@@ -320,3 +320,10 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A plan change during a warmup ended the reserve of a stopped instance](scheduler-52-warmup-ends-a-stop-reserve.md)
 - [Suspensions of healthy machines sustained the overload that caused them](drill-suspensions-sustain-an-overload.md)
 - [After a move, `lumen status` suggested the start of a service that no stop held](reading-start-suggested-after-move.md)
+- [A renamed machine started an instance in an empty directory](repair-97-renamed-machine-loses-directory.md)
+- [A port change undid a move](plans-92-port-change-of-moved-instance.md)
+- [A postponed suspension skipped the recheck](agent-92-postponed-suspension-skips-recheck.md)
+- [Resumed probes were skipped by a recheck](agent-93-resumed-probes-skip-recheck.md)
+- [A group reserved the power of its soft dependency](scheduler-92-whole-group-precedes-soft-dependency.md)
+- [A preparation or a starting replacement ended the reserve of a stopped instance](scheduler-93-temporary-draw-ends-stop-reserve.md)
+- [Two fault tests could inject their fault too late](test-fault-follows-readiness.md)

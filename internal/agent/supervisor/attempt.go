@@ -225,7 +225,8 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		case <-stopAnnounced:
 			probes.stop()
 			probes, stopAnnounced = probing{stop: func() {}}, nil
-			a.withdrawReadiness()
+			a.reportUnready() // the probes may resume, so withdrawn stays unset
+			a.finishRechecks()
 			if a.record.IsStopWithdrawn {
 				exitCheckDue = time.After(announcedStopPollInterval)
 			} else if a.canStop() {
@@ -371,10 +372,14 @@ func (a *attempt) runStopCommand(ctx context.Context) error {
 
 // withdrawReadiness takes an instance out of discovery for the time that it needs to stop.
 func (a *attempt) withdrawReadiness() {
+	a.reportUnready()
+	a.withdrawn.set()
+}
+
+func (a *attempt) reportUnready() {
 	if a.record.Phase != region.PhaseStarting && a.spec.Type != manifest.TypeOneshot {
 		a.setReadiness(false)
 	}
-	a.withdrawn.set()
 }
 
 func (a *attempt) setReadiness(isReady bool) { a.setPhase(a.record.computePhase(isReady)) }

@@ -106,6 +106,11 @@ func TestProbesResumeOnceAnAnnouncedAndWithdrawnStopHasEnded(t *testing.T) {
 	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
 	m.createFile("saved")
 	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseRunning)
+	m.mutex.Lock()
+	if hasFired(m.attempts[0].withdrawn) {
+		t.Error("the ready attempt is still withdrawn, so Recheck would skip it (IN17)")
+	}
+	m.mutex.Unlock()
 	m.reopenExpecting(region.PhaseRunning)
 	<-m.Recheck()
 	m.expectPhases()

@@ -73,3 +73,17 @@ services:
 		t.Error(failure)
 	}
 }
+
+// site holds all of group only ahead of cache, for which its gate would wait until soft_timeout.
+func TestWholeGroupDoesNotPrecedeItsSoftDependency(t *testing.T) {
+	config := inputs{manifest: `
+domains: [{name: site, budget_watts: 100}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}]
+services:
+  - {name: cache, start_watts: 20, run_watts: 20, machines: [m1]}
+  - {name: group, start_together: all, min_ready: 2, start_watts: 30, run_watts: 5, machines: [m1, m1, m1],
+     depends_on: [{service: cache, kind: soft}], soft_timeout: 1h}`}.loadConfig(t)
+	if times := runTraced(t, config).times["start cache/0"]; len(times) == 0 || times[0] > 600 {
+		t.Errorf("start times of cache = %v s, expected one long before soft_timeout", times)
+	}
+}
