@@ -74,7 +74,7 @@ func (m *merger) raiseStartEstimate(service *Service, record input.Record) {
 	}
 }
 
-// dropDefaultSupervisor sets aside the supervisor of service_defaults for a daemon or oneshot of the base file whose name a workload has.
+// dropDefaultSupervisor sets aside the supervisor of service_defaults for a workload of which the base file makes a daemon or oneshot.
 func (m *merger) dropDefaultSupervisor(service *Service, merged *mergedService) {
 	if !service.Type.HasOtherSupervisor() && merged.record.Get("supervisor").IsSet() && !merged.entry.Get("supervisor").IsSet() {
 		m.setAsidef(service.Position, "%s gets no supervisor, because %s has Lumen start a service with that name", service.Name, m.position.File)

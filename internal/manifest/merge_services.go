@@ -25,21 +25,24 @@ func (m *merger) mergeServices() *input.NameIndex {
 	m.isImport = true
 	entries := make([]input.Record, len(services))
 	for id, merged := range services {
-		service := &m.manifest.Services[id]
+		entries[id] = merged.entry
+	}
+	hasAllInstances := m.readInstances(entries, m.document.Get("instances_file"))
+	for id := range services {
+		service, merged := &m.manifest.Services[id], &services[id]
 		if !m.imported.IsPerHost {
+			m.separateFromWorkload(service, merged)
 			adaptToCommand(service, merged.record)
 		}
 		if m.imported.Previous != nil {
 			m.limitRunWatts(service, merged.record)
 		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
-		entries[id] = merged.entry
 		if m.imported.Previous != nil && merged.imported != nil {
 			m.raiseStartEstimate(service, merged.record)
-			m.dropDefaultSupervisor(service, &services[id])
+			m.dropDefaultSupervisor(service, merged)
 		}
 	}
-	hasAllInstances := m.readInstances(entries, m.document.Get("instances_file"))
 	for id, merged := range services {
 		m.placeService(&m.manifest.Services[id], merged)
 	}
@@ -123,6 +126,50 @@ func (m *merger) listKeptServices() []*ImportedService {
 		}
 	}
 	return kept
+}
+
+// separateFromWorkload handles an entry that is a service by itself, with instances and a command or type. Pods that only
+// share its name prove nothing about its data or its readiness. service has only the instances of the base file.
+func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
+	hasCommand, declaredType := merged.entry.Get("command").IsSet(), merged.entry.Get("type")
+	if merged.imported == nil || len(service.Instances) == 0 || !hasCommand && !declaredType.IsSet() {
+		return
+	}
+	isSupervised := !hasCommand && (declaredType.IsKeyword(serviceTypeNames[TypeGated]) || declaredType.IsKeyword(serviceTypeNames[TypeExternal]))
+	if isSupervised && m.hasPodAtInstance(service, merged.imported) {
+		return
+	}
+	service.Replace = ReplaceNever
+	if !merged.imported.Type.HasOtherSupervisor() { // an entity of a catalog, which has nothing else from its pods
+		if merged.imported.Replace != ReplaceNever {
+			m.imported.AddNotef(service.Position, "%s gets no replace from its pods, because %s gives it other instances", service.Name, m.position.File)
+		}
+		return
+	}
+	m.imported.SetAsidef(service.Position, "%s gets no supervisor, probe or replace from its workload or service_defaults, because %s declares another service with that name",
+		service.Name, m.position.File)
+	service.Launch.Probe = NewProbe(ProbeDefault)
+	for _, key := range []string{"supervisor", "probe", "replace"} {
+		if !merged.entry.Get(key).IsSet() {
+			merged.record = merged.record.WithoutKey(key)
+		}
+	}
+}
+
+// hasPodAtInstance reports whether a pod of imported has the machine of an instance of service, and its port if it has one.
+func (m *merger) hasPodAtInstance(service *Service, imported *ImportedService) bool {
+	ports := map[string][]uint16{}
+	for _, instance := range service.Instances {
+		if int(instance.Machine) < len(m.manifest.Machines) {
+			name := strings.ToLower(m.manifest.Machines[instance.Machine].Name)
+			ports[name] = append(ports[name], instance.Port)
+		}
+	}
+	return slices.ContainsFunc(imported.Placements, func(pod Placement) bool {
+		return !pod.IsFormer && slices.ContainsFunc(ports[strings.ToLower(pod.Machine)], func(port uint16) bool {
+			return port == 0 || port == pod.Port || pod.CallerPorts != "" && pod.CallerPorts.FitsPort(port)
+		})
+	})
 }
 
 func overrideLaunch(launch Launch, record input.Record) Launch {

@@ -3,6 +3,7 @@ package plansync
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,5 +68,55 @@ func TestNewStaticPodOnAProbedPortIsLeftOut(t *testing.T) {
 	r.PutItem(buildStaticPod("mirror", "n2", 80))
 	for range 2 {
 		r.expectPlan("n1@a n2@b db(40 n1) mirror(1 n2) proxy(1 n1) web(1 n1 n2 >db)", "mirror on n1 is left out")
+	}
+}
+
+// buildServingPod returns the pod of an owner of the given kind, with a readiness probe at port 8080. ports is a JSON list.
+func buildServingPod(kind, workload, node, ports string) (kubernetes.Kind, kubernetes.Item) {
+	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "%s-%s", "ownerReferences": [{"kind": %q, "name": %[1]q}]},
+		"spec": {"nodeName": %[2]q, "containers": [{"ports": %[4]s, "readinessProbe": {"httpGet": {"path": "/ready", "port": 8080}}}]}}`, workload, node, kind, ports))
+}
+
+// buildService returns what the next plan declares for name.
+func (r *testRegion) buildService(name string) manifest.Service {
+	r.t.Helper()
+	imported, err := r.Import(r.active)
+	inputtest.CheckErrors(r.t, err)
+	declared, _, err := buildChange(imported, inputtest.WriteFile(r.t, r.t.TempDir(), "base.yaml", r.base))
+	inputtest.CheckErrors(r.t, err)
+	return declared.Services[slices.IndexFunc(declared.Services, func(service manifest.Service) bool { return service.Name == name })]
+}
+
+// LM1, SY5
+func TestWorkloadDoesNotChangeABaseServiceWithItsName(t *testing.T) {
+	const dependent = "\n- {name: web, depends_on: [store]}"
+	instancesPath := inputtest.WriteFile(t, t.TempDir(), "instances.csv", "service,machine\nstore,n1\n")
+	for name, test := range map[string]struct{ node, base string }{
+		"daemon":            {"n1", "services: [{name: store, command: [serve], machines: [n1]}]"},
+		"oneshot":           {"n2", "services: [{name: store, type: oneshot, command: [serve], machines: [n1]}]"},
+		"instances_file":    {"n2", "instances_file: " + instancesPath + "\nservices: [{name: store, command: [serve]}]"},
+		"unit":              {"n2", "services: [{name: store, type: gated, machines: [n1]}]"},
+		"unit beside a pod": {"n1", "services: [{name: store, type: gated, machines: [n1], port: 9000}]"},
+		"pending pod":       {"", "services:\n- {name: store, type: gated, machines: [n1]}" + dependent},
+		"service_defaults": {"n2", "service_defaults: {supervisor: db, replace: always, probe: {http: /, port: 80}}\n" +
+			"services: [{name: store, type: gated, machines: [n1]}]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newShopRegion(t, test.base)
+			expected := r.buildService("store")
+			r.PutItem(buildServingPod("ReplicaSet", "store", test.node, "[]"))
+			actual := r.buildService("store")
+			inputtest.CheckEqual(t, expected.Policy, actual.Policy)
+			inputtest.CheckEqual(t, expected.Launch, actual.Launch)
+			inputtest.CheckEqual(t, expected.Instances, actual.Instances)
+		})
+	}
+}
+
+func TestGatedEntryOnTheMachinesOfItsPodsKeepsTheirProbe(t *testing.T) {
+	for _, keys := range []string{"", ", port: 8080"} {
+		r := newShopRegion(t, "services: [{name: store, type: gated, machines: [n1, n2]"+keys+"}]")
+		r.PutItem(buildServingPod("ReplicaSet", "store", "n2", `[{"containerPort": 8080, "hostPort": 8080}]`))
+		inputtest.CheckEqual(t, "/ready", r.buildService("store").Launch.Probe.Target)
 	}
 }
