@@ -77,7 +77,8 @@ type Placement struct {
 	// IsFormer means that it comes from an earlier plan, and that no pod runs there.
 	IsFormer bool
 	// CallerPorts are those that its caller passes to lumen wait.
-	CallerPorts HostPorts
+	CallerPorts  HostPorts
+	PortMappings PortMappings
 }
 
 // Note describes a declaration that the manifest omits or changes. From and To are set if it is an edge.

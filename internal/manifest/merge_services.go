@@ -17,6 +17,8 @@ type mergedService struct {
 	imported *ImportedService // nil for a service of the base file alone
 	// entry has the base file's keys for this service, and record also those of service_defaults.
 	entry, record input.Record
+	// isSeparate means that the imported pods are not the entry's instances.
+	isSeparate bool
 }
 
 // mergeServices returns the names that a dependency can have: each service, then the orchestrator.
@@ -38,6 +40,9 @@ func (m *merger) mergeServices() *input.NameIndex {
 			m.limitRunWatts(service, merged.record)
 		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
+		if merged.imported != nil && merged.imported.Type == TypeGated && !merged.isSeparate {
+			mapProbePorts(service, merged)
+		}
 		if m.imported.Previous != nil && merged.imported != nil {
 			m.raiseStartEstimate(service, merged.record)
 			m.dropDefaultSupervisor(service, merged)
@@ -87,7 +92,7 @@ func (m *merger) matchServices() (services []mergedService) {
 	}
 	for _, imported := range kept {
 		m.serviceNames.Add(imported.Name)
-		services = append(services, mergedService{imported, input.NewEmptyRecord(m.position.File, &m.errors), defaults})
+		services = append(services, mergedService{imported: imported, entry: input.NewEmptyRecord(m.position.File, &m.errors), record: defaults})
 		m.manifest.Services = append(m.manifest.Services,
 			Service{Name: imported.Name, Policy: imported.Policy, Launch: imported.Launch, Position: imported.Position})
 	}
@@ -103,7 +108,7 @@ func (m *merger) matchServices() (services []mergedService) {
 			continue
 		}
 		m.serviceNames.Add(name)
-		services = append(services, mergedService{nil, entry, entry})
+		services = append(services, mergedService{entry: entry, record: entry})
 		m.manifest.Services = append(m.manifest.Services,
 			Service{Name: name, Policy: NewPolicy(), Launch: Launch{Probe: NewProbe(ProbeDefault)}, Position: entry.Position()})
 	}
@@ -139,7 +144,7 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 	if isSupervised && m.hasPodAtInstance(service, merged.imported) {
 		return
 	}
-	service.Replace = ReplaceNever
+	service.Replace, merged.isSeparate = ReplaceNever, true
 	if !merged.imported.Type.HasOtherSupervisor() { // an entity of a catalog, which has nothing else from its pods
 		if merged.imported.Replace != ReplaceNever {
 			m.imported.AddNotef(service.Position, "%s gets no replace from its pods, because %s gives it other instances", service.Name, m.position.File)

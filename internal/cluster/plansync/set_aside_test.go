@@ -12,10 +12,10 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 )
 
-// buildStaticPod returns a pod without a host port. containerPort may be 0.
-func buildStaticPod(name, node string, containerPort int) (kubernetes.Kind, kubernetes.Item) {
+// buildStaticPod returns a pod in the host's network, with a readiness probe at probePort unless that is 0. It declares no port.
+func buildStaticPod(name, node string, probePort int) (kubernetes.Kind, kubernetes.Item) {
 	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "%s-%s", "ownerReferences": [{"kind": "Node", "name": %[2]q}]},
-		"spec": {"nodeName": %[2]q, "containers": [{"ports": [{"containerPort": %d}]}]}}`, name, node, containerPort))
+		"spec": {"nodeName": %[2]q, "hostNetwork": true, "containers": [{"readinessProbe": {"tcpSocket": {"port": %d}}}]}}`, name, node, probePort))
 }
 
 func TestPodWithAnotherHostPortThanTheBaseFileKeepsIt(t *testing.T) {

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,8 +45,9 @@ type podTemplate struct {
 	isStatic    bool
 	hasOrdinals bool
 	// isCaller means that it has the init container of the admission policy.
-	isCaller    bool
-	callerPorts manifest.HostPorts // as in manifest.Placement
+	isCaller     bool
+	callerPorts  manifest.HostPorts // as in manifest.Placement
+	portMappings manifest.PortMappings
 	// replace does not consider the pod's claims.
 	replace manifest.ReplacePolicy
 }
@@ -130,11 +130,16 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	controller := findController(object)
 	key := o.findWorkload(object, controller)
 	replace, claims := chooseReplacePolicy(object, controller.Kind)
+	isStatic, portMappings := controller.Kind == string(KindNode), listPortMappings(object)
+	findProbedPort := func(containerPort uint16) uint16 { return containerPort }
+	if isStatic && !object.Spec.HostNetwork { // it does not call lumen wait, so the agent knows only the machine's address
+		findProbedPort = portMappings.FindHostPort
+	}
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
-			isStatic: controller.Kind == string(KindNode), hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
+			probe: translateProbe(object, findProbedPort), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
+			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),
@@ -159,11 +164,21 @@ func selectPort(object *Object) uint16 {
 			if object.Spec.HostNetwork {
 				number = cmp.Or(number, port.ContainerPort)
 			}
-			address, _ := netip.ParseAddr(port.HostIP)
-			if number != 0 && cmp.Or(port.Protocol, "TCP") == "TCP" && !address.IsLoopback() {
+			if number != 0 && port.isReachable() {
 				return number
 			}
 		}
 	}
 	return 0
+}
+
+func listPortMappings(object *Object) (mappings manifest.PortMappings) {
+	for _, container := range object.Spec.Containers {
+		for _, port := range container.Ports {
+			if port.HostPort != 0 && port.isReachable() && !object.Spec.HostNetwork {
+				mappings = mappings.AddMapping(port.HostPort, port.ContainerPort)
+			}
+		}
+	}
+	return mappings
 }

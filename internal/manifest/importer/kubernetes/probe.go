@@ -12,14 +12,22 @@ import (
 )
 
 type container struct {
-	Ports []struct {
-		HostPort, ContainerPort uint16
-		Name, HostIP, Protocol  string
-	}
+	Ports          []declaredPort
 	ReadinessProbe *struct {
 		HTTPGet, TCPSocket, GRPC *probeAction
 		TimeoutSeconds           int32
 	}
+}
+
+type declaredPort struct {
+	HostPort, ContainerPort uint16
+	Name, HostIP, Protocol  string
+}
+
+// isReachable reports whether a host port accepts TCP connections at the machine's address.
+func (p declaredPort) isReachable() bool {
+	address, _ := netip.ParseAddr(p.HostIP)
+	return cmp.Or(p.Protocol, "TCP") == "TCP" && !address.IsLoopback()
 }
 
 type probeAction struct {
@@ -60,7 +68,8 @@ func (p podProbe) buildProbe() manifest.Probe {
 }
 
 // translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first TCP port.
-func translateProbe(object *Object) (probe podProbe) {
+// findProbedPort returns the port at which an agent reaches containerPort, or 0.
+func translateProbe(object *Object, findProbedPort func(containerPort uint16) uint16) (probe podProbe) {
 	containers := object.Spec.Containers
 	var unreachablePorts []uint16
 	for index, c := range containers {
@@ -77,9 +86,14 @@ func translateProbe(object *Object) (probe podProbe) {
 			probe.loss, unreachablePorts = "its readiness probe names another host than the pod's address", append(unreachablePorts, c.resolvePort(action.Port))
 			continue
 		}
+		port := findProbedPort(c.resolvePort(action.Port))
+		if port == 0 {
+			probe.loss = "it is a static pod, and the port of its readiness probe has no host port"
+			continue
+		}
 		probe.hasOthers = probe.loss != "" || slices.ContainsFunc(containers[index+1:], func(other container) bool { return other.ReadinessProbe != nil })
 		probe.loss = ""
-		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, c.resolvePort(action.Port), min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
+		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, port, min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
 		switch {
 		case action == declared.GRPC:
 			probe.kind, probe.target = manifest.ProbeGRPC, action.Service
@@ -93,12 +107,12 @@ func translateProbe(object *Object) (probe podProbe) {
 	}
 	for _, c := range containers {
 		for _, port := range c.Ports {
-			if port.ContainerPort != 0 && cmp.Or(port.Protocol, "TCP") == "TCP" && !slices.Contains(unreachablePorts, port.ContainerPort) {
-				return podProbe{kind: manifest.ProbeTCP, port: port.ContainerPort, loss: probe.loss}
+			if number := findProbedPort(port.ContainerPort); number != 0 && cmp.Or(port.Protocol, "TCP") == "TCP" && !slices.Contains(unreachablePorts, port.ContainerPort) {
+				return podProbe{kind: manifest.ProbeTCP, port: number, loss: probe.loss}
 			}
 		}
 	}
-	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port")}
+	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port that an agent can reach")}
 }
 
 // isPodAddress reports whether the host of a probe is the address at which an agent probes the pod.

@@ -59,6 +59,9 @@ func (c *Cluster) keepUnplacedWorkloads(imported *manifest.Import, workloads []*
 		if former, isFormer := c.formerServices[key]; isFormer && hasDependent[key] && len(found.placements) == 0 {
 			imported.SetAsidef(found.position, "no pod of %s runs; it keeps its former placement, because others depend on it", found.serviceName)
 			found.placements = slices.Clone(former.placements)
+			for index := range found.placements {
+				found.placements[index].PortMappings = found.portMappings
+			}
 		}
 	}
 	return slices.DeleteFunc(workloads, func(found *workload) bool { return len(found.placements) == 0 })

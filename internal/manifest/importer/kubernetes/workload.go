@@ -113,7 +113,9 @@ func (s *podSet) getSummary() *workload {
 		case podPending:
 			found.pendingCount++
 		case podPlaced:
-			found.placements = append(found.placements, manifest.Placement{Machine: member.machine.Value(), Port: member.port, CallerPorts: member.template.Value().callerPorts})
+			template := member.template.Value()
+			found.placements = append(found.placements,
+				manifest.Placement{Machine: member.machine.Value(), Port: member.port, CallerPorts: template.callerPorts, PortMappings: template.portMappings})
 			found.lastOrdinal = int(member.ordinal)
 		}
 		if member.state == newest.state {
