@@ -26,7 +26,7 @@ func (r *records) setHadPower(id region.InstanceID, hadPower bool) {
 func (s *State) recordPowerAtStop(id region.InstanceID) {
 	machine := s.GetPlacement(id).Machine
 	isAboveBudget := func(domain region.DomainID) bool { return s.GetDraw(domain) > s.GetBudget(domain) }
-	if s.hasOpenGrant(id) && s.machines[machine].Status.IsConfirmed() && !slices.ContainsFunc(s.plan.GetDomainPath(machine), isAboveBudget) {
+	if s.hasOpenGrant(id) && !slices.ContainsFunc(s.plan.GetDomainPath(machine), isAboveBudget) {
 		s.setHadPower(id, true)
 	}
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
@@ -97,4 +98,26 @@ func TestKnownHigherPriorityTakesTheRunWattsOfAStoppedInstance(t *testing.T) {
 	l.stopRunningService("batch")
 	l.advanceTime(maxBackoff)
 	testsupport.ExpectKnownIssue(t, l.state.GetInstance(regiontest.FindInstance(l.plan, "auth/0")).Phase.IsOpen(), "auth has the run_watts of batch")
+}
+
+// CT4
+func TestStopReserveOutlastsASuspensionButNotAFence(t *testing.T) {
+	const services = "services:\n  - {name: api, start_watts: 60, run_watts: 60, machines: [m2]}"
+	for name, isStoppedFirst := range map[string]bool{"stop before the suspension": true, "stop during the suspension": false} {
+		t.Run(name, func(t *testing.T) {
+			l := newTestLeader(t, PolicyDefault, hundredWatts+services)
+			l.finishSoleStarts("api")
+			l.activatePlan(hundredWatts+services+"\n  - {name: batch, start_watts: 75, run_watts: 70, start_estimate: 1m, machines: [m1]}", ledger.PlanActivation{})
+			if !isStoppedFirst {
+				l.suspendMachines(1)
+			}
+			l.stopRunningService("api")
+			l.suspendMachines(1)
+			l.advanceTime(10 * time.Second)
+			l.expectStarting(startCounts{})
+			l.fenceMachine(1)
+			l.advanceTime(10 * time.Second)
+			l.expectStarting(startCounts{"batch": 1})
+		})
+	}
 }

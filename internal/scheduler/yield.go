@@ -151,7 +151,7 @@ func newOutlook(state *ledger.State, yielded yield, tightCapacities map[region.D
 				judged = startExpected
 			}
 			if record := state.GetInstance(instance); state.HadPowerAtStop(instance) && record.Phase == region.PhaseIdle &&
-				state.ReadySet().IsConfirmed(machine) && (record.IsHeld() || judged < startUnlikely) {
+				!isLost.Test(uint(machine)) && (record.IsHeld() || judged < startUnlikely) {
 				o.keepsRunWatts.Set(uint(instance))
 				o.addReserveNeeds(compiled, instance)
 				o.hasUnexpected = true

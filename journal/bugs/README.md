@@ -329,3 +329,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A group reserved the power of its soft dependency](scheduler-92-whole-group-precedes-soft-dependency.md)
 - [A preparation or a starting replacement ended the reserve of a stopped instance](scheduler-93-temporary-draw-ends-stop-reserve.md)
 - [Two fault tests could inject their fault too late](test-fault-follows-readiness.md)
+- [A short suspension ended the reserve of a stopped instance](scheduler-101-suspension-ends-stop-reserve.md)
