@@ -52,7 +52,13 @@ func TestBuiltinRegionSurvivesLeaderKillAndDeadMachine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// A slow host may have started nothing by the time of the kill, which then waits for the first start.
+	leaderKill := played.Faults[0]
+	played.Faults = played.Faults[1:]
 	cluster := drilltest.Start(t, drill.Config{Manifest: declared, Scenario: played})
+	time.Sleep(leaderKill.At)
+	cluster.WaitUntil(func() bool { return len(cluster.ListEvents(history.ProcessStart)) > 0 })
+	cluster.PlayFault(leaderKill)
 	if result := cluster.ExpectRecovery(); result.HasFindings() || result.InstancesReady != 285 || result.ReplacementsReady != 1 || result.LookupsChecked == 0 {
 		t.Errorf("result = %+v, expected 285 ready instances, a replacement, checked lookups and no finding", result)
 	}

@@ -86,6 +86,7 @@ type Cluster struct {
 func Start(t testing.TB, config drill.Config) *Cluster {
 	t.Helper()
 	testsupport.SkipIfShort(t)
+	acquireSlot(t)
 	c := &Cluster{t: t}
 	config.MapAllAddresses = true
 	config.ReportAction = func(line string) { t.Log(line) }
