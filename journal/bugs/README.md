@@ -330,3 +330,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A preparation or a starting replacement ended the reserve of a stopped instance](scheduler-93-temporary-draw-ends-stop-reserve.md)
 - [Two fault tests could inject their fault too late](test-fault-follows-readiness.md)
 - [A short suspension ended the reserve of a stopped instance](scheduler-101-suspension-ends-stop-reserve.md)
+- [A launch that Lumen itself had killed counted as a failed attempt](test-kill-at-the-end-of-an-execve.md)
+- [Concurrent drills failed tests that had no fault](test-drills-saturate-the-host.md)

@@ -74,7 +74,7 @@ type attempt struct {
 	isDeadlineTentative bool          // see noteInterruptedProbe
 	permitExpiry        clock.Instant // as in heldGrant
 	isStopAdopted       bool          // an earlier agent began the stop
-	hasNotRun           bool          // an earlier agent left the launch unfinished
+	hasNotRun           bool          // an earlier agent left the launch unfinished, or as in wasKilledInExec
 }
 
 // newAttempt returns an attempt with the settings of the active plan.

@@ -213,3 +213,25 @@ func TestGrantIsReturnedIfTheAgentIsKilledBeforeItsCommandRuns(t *testing.T) {
 		}
 	})
 }
+
+// P1. The kill at a permit's expiry arrives after the point of no return of the execve, while the agent is paused.
+func TestDaemonKilledAtTheEndOfItsExecIsReturned(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec("")
+	program, lease := createLeasedProgram(t, "exec sleep 600")
+	spec.Command = []string{program}
+	m := newTestMachine(t, spec)
+	m.settings.IsLaunchBlocked = func(region.Grant) bool {
+		if isExecWaiting(lease) && lease.Close() == nil {
+			time.Sleep(permitDuration)
+			marked, _ := scanMarkers()
+			for _, pid := range marked[m.buildMarker(firstGrant)] {
+				_ = unix.Kill(pid, unix.SIGKILL) // on a slow host, the watchdog has done so
+			}
+		}
+		return false
+	}
+	m.reopen()
+	m.Launch(firstGrant)
+	m.expectPhases(region.PhaseReturned)
+}

@@ -126,9 +126,10 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 	}
 	mainCommand.settingsDigest = a.spec.computeDigest(a.spec.Probe.Port)
 	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
+	firstExpiry := clock.Never
 	if a.spec.Type == manifest.TypeDaemon { // a wrapper enforces its own permit
 		mainCommand.notePermit = func(expiry clock.Instant) {
-			a.permitExpiry = expiry
+			a.permitExpiry, firstExpiry = expiry, min(firstExpiry, expiry)
 			a.saveRecord()
 		}
 	}
@@ -151,6 +152,7 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 	if err != nil {
 		return err
 	}
+	a.hasNotRun = wasKilledInExec(a.tree.main, firstExpiry)
 	a.startTimers() // a slow execve does not count as running
 	a.saveRecord()
 	return nil

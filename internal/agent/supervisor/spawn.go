@@ -106,6 +106,7 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		defer cancel()
 		waitForExits(exitContext, []*process{child})
 		if hasChildExecuted(child.pid) {
+			child.wasExecCanceled = true
 			return child, nil
 		}
 	}
@@ -126,6 +127,12 @@ func hasExecuted(pid int) bool {
 func hasChildExecuted(pid int) bool {
 	stat, err := readStat(pid)
 	return isGone(err) || isDenied(err) || err == nil && stat.Flags&forkedFlag == 0
+}
+
+// wasKilledInExec reports whether the launch's own guards have killed a child that start has just returned. A SIGKILL
+// does not end an execve that is past its point of no return, so such a child counts as executed, and then dies.
+func wasKilledInExec(child *process, firstExpiry clock.Instant) bool {
+	return child.wasExecCanceled || clock.Now() >= firstExpiry && hasSignalInMask(child.pid, "ShdPnd", unix.SIGKILL)
 }
 
 // forkChild returns the child, and the socket on which it waits for its first permit.

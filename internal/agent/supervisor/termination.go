@@ -111,11 +111,16 @@ func isWorker(pid int) bool {
 	if err != nil || stat.Flags&forkedFlag == 0 || clock.Now().Sub(convertStartTicks(stat.Starttime)) < minWorkerAge {
 		return false
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // procfs omits the signal masks
-	_, row, _ := strings.Cut(string(status), "\nSigCgt:")
-	var caughtSignals uint64
-	_, _ = fmt.Sscanf(row, "%x", &caughtSignals) // the row is empty after an exit
-	return caughtSignals&(1<<(unix.SIGTERM-1)) != 0
+	return hasSignalInMask(pid, "SigCgt", unix.SIGTERM)
+}
+
+// hasSignalInMask reads the row maskName of /proc/PID/status, which procfs omits.
+func hasSignalInMask(pid int, maskName string, signal unix.Signal) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, row, _ := strings.Cut(string(status), "\n"+maskName+":")
+	var mask uint64
+	_, _ = fmt.Sscanf(row, "%x", &mask) // the row is empty once the process has been reaped
+	return mask&(1<<(signal-1)) != 0
 }
 
 func killProcesses(ctx context.Context, processes []*process) {

@@ -80,7 +80,7 @@ func revokePermit(control *os.File) bool {
 	return err == nil
 }
 
-// wasLaunchAbandoned reports whether an earlier agent's exit has kept the command from running.
+// wasLaunchAbandoned reports whether an earlier agent's exit, or a canceled execve, has kept the command from running.
 func (a *attempt) wasLaunchAbandoned() bool {
 	isWrapped := a.spec.Type == manifest.TypeOneshot || a.spec.Type == manifest.TypeExternal
 	if !a.hasNotRun && isWrapped && !a.tree.isChild && !a.record.WasReady && !a.tree.isMainAlive() && (a.record.IsLaunchPending || a.record.Phase == region.PhaseAdopted) {
