@@ -54,6 +54,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A pod without an owner took the service of a Deployment](connectors-97-bare-pod.md)
 - [The first annotated pod took the service from its siblings](connectors-95-annotated-pod.md)
 - [A softened edge made other edges soft](connectors-94-softened-edge-softens-others.md)
+- [A static pod that moved or became a DaemonSet stopped the sync](connectors-93-static-pod-change-fails-sync.md)
 - [A pod with another host port was probed where it does not listen](connectors-96-probe-ignores-port-mapping.md)
 - [A workload changed the base file's service of its name](connectors-92-workload-alters-base-service.md)
 - [The agent forgot a live pod](gated-93-live-pod-forgotten.md)

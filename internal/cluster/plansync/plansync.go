@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"reflect"
 	"time"
 
@@ -141,22 +140,17 @@ func (s *syncer) confirmPlan(ctx context.Context, version uint32) (err error) {
 			return fmt.Errorf("read the active plan: %w", err)
 		}
 	}
-	err = s.applySource(ctx, nil)
-	// Only the leader knows which instances may still run.
-	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.AddressConflict != nil {
-		return s.applySource(ctx, refusal.AddressConflict.RemovedMachines)
-	}
-	return err
+	return applyWithRestrictions(func(known restrictions) error { return s.applySource(ctx, known) })
 }
 
-// applySource imports the source, and sends the result if it is new. reservedAddresses is as in manifest.Import.
-func (s *syncer) applySource(ctx context.Context, reservedAddresses map[netip.Addr]string) error {
+// applySource imports the source, and sends the result if it is new.
+func (s *syncer) applySource(ctx context.Context, known restrictions) error {
 	startTime, changeCount := time.Now(), s.Source.CountChanges()
 	imported, err := s.Source.Import(ctx, s.active)
 	if err != nil {
 		return err
 	}
-	imported.ReservedAddresses = reservedAddresses
+	known.restrictImport(imported)
 	declared, change, err := buildChange(imported, s.BasePath)
 	s.setItems(imported)
 	if err != nil {

@@ -1,0 +1,87 @@
+package plansync
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
+)
+
+// These match the refusals of a change to a service with an open grant. The API names that service only in the message.
+var (
+	typeRefusalPattern      = regexp.MustCompile(`^the type of service (\S+) cannot change`)
+	placementRefusalPattern = regexp.MustCompile(`^(\S+)/\d+ (?:has a new placement|needs the data directory)`)
+)
+
+// restrictions are what the leader has refused in one round. Only it knows which instances may still run.
+type restrictions struct {
+	reservedAddresses map[netip.Addr]string // as in manifest.Import
+	// isTypeFixed has the lowercase names of the services that cannot change. It is false if only a placement was refused.
+	isTypeFixed map[string]bool
+}
+
+// applyWithRestrictions repeats apply while each refusal adds a restriction.
+func applyWithRestrictions(apply func(restrictions) error) error {
+	known := restrictions{isTypeFixed: map[string]bool{}}
+	for {
+		err := apply(known)
+		if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || !known.addRefusal(refusal) {
+			return err
+		}
+	}
+}
+
+func (r *restrictions) addRefusal(refusal *client.Error) (isNew bool) {
+	if refusal.AddressConflict != nil {
+		isNew, r.reservedAddresses = r.reservedAddresses == nil, refusal.AddressConflict.RemovedMachines
+		return isNew && r.reservedAddresses != nil
+	}
+	for _, pattern := range []*regexp.Regexp{typeRefusalPattern, placementRefusalPattern} {
+		if match := pattern.FindStringSubmatch(refusal.Message); match != nil {
+			name := strings.ToLower(match[1])
+			_, isKnown := r.isTypeFixed[name]
+			r.isTypeFixed[name] = pattern == typeRefusalPattern
+			return !isKnown
+		}
+	}
+	return false
+}
+
+// restrictImport sets aside the refused changes of static pods, whose grants close only with a reboot or a fence, and those of a type.
+func (r *restrictions) restrictImport(imported *manifest.Import) {
+	imported.ReservedAddresses = r.reservedAddresses
+	if len(r.isTypeFixed) == 0 {
+		return
+	}
+	for _, service := range imported.Services {
+		isTypeFixed, isRefused := r.isTypeFixed[strings.ToLower(input.ConvertName(service.Name))]
+		if isTypeFixed || isRefused && service.Type == manifest.TypeExternal {
+			keepFormerPlacements(imported, service)
+		}
+	}
+}
+
+// keepFormerPlacements gives service its type and instances of Import.Previous, or no instance if that lacks it.
+func keepFormerPlacements(imported *manifest.Import, service *manifest.ImportedService) {
+	imported.SetAsidef(service.Position, "%s keeps its former type and instances, if any, because a former pod still has a grant; reboot or fence that pod's machine, or give the new pod another name", service.Name)
+	former := cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{Policy: service.Policy})
+	hasLostPort := func(instance manifest.Instance) bool {
+		return instance.Port != 0 && !slices.ContainsFunc(service.Placements, func(pod manifest.Placement) bool { return pod.Port == instance.Port })
+	}
+	if slices.ContainsFunc(former.Instances, hasLostPort) { // the new pod would pass its probe, and be listed with the former port
+		service.Launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
+	}
+	if former.Type.HasOtherSupervisor() {
+		service.Type, service.Replace = former.Type, former.Replace
+	}
+	service.Placements = column.Map(former.Instances, func(instance manifest.Instance) manifest.Placement {
+		return manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port, IsFormer: true}
+	})
+}
