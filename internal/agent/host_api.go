@@ -68,7 +68,14 @@ func (p *process) handleListUsedDirectories(request *http.Request) (any, *client
 	if failure := p.inspectCore(func(_ *Core, runner supervisor.Runner) { inspector = runner }); failure != nil {
 		return nil, failure
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !inspector.IsDirectoryUsed(name) }), nil
+	existingNames, err := inspector.ListDirectoryNames()
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusInternalServerError, "list the data directories: %v", err)
+	}
+	return slices.DeleteFunc(existingNames, func(name string) bool {
+		isRequested := slices.ContainsFunc(names, func(pattern string) bool { return plan.MatchesDirectory(pattern, name) })
+		return !isRequested || !inspector.IsDirectoryUsed(name)
+	}), nil
 }
 
 func (p *process) newPeerClient() agentclient.Client {

@@ -187,6 +187,15 @@ func (s *Successor) guardsDirectory(id region.InstanceID) bool {
 		s.active.Instances[laterRow].Machine != row.Machine && !s.next.Machines[row.Machine].IsRemoved
 }
 
+// recordsSharedDirectory reports whether heir shows that a sibling has had the directory of owner, whose instance has moved to
+// another machine. Without that row, isSharedWithSibling would let the instance return to the sibling's data.
+func (s *Successor) recordsSharedDirectory(heir, owner region.InstanceID) bool {
+	active := s.active
+	machine, user := active.Instances[owner].Machine, active.findPresentRow(owner)
+	return active.IsDeclared(user) && active.Instances[user].Machine != machine && user != active.findPresentRow(heir) &&
+		active.GetService(user).MayHaveData() && !s.next.Machines[machine].IsRemoved
+}
+
 // findFormerRow returns the removed row that a moved instance left at its destination, or noInstance. Any other row has the data
 // of another instance. It takes none that may still run.
 func (s *Successor) findFormerRow(placement Placement, isTaken map[region.InstanceID]bool) region.InstanceID {

@@ -52,6 +52,9 @@ func (s *Successor) MoveAll(placements []Placement) {
 		if s.active.GetPlacement(destination) != placement.Instance {
 			destination = s.findFormerRow(placement, isTaken)
 		}
+		if destination != noInstance {
+			s.movesToFormerRows = append(s.movesToFormerRows, Move{placement.ID, destination})
+		}
 		service := &p.Services[moved.Service]
 		if !isCloned[moved.Service] {
 			service.Instances, isCloned[moved.Service] = slices.Clone(service.Instances), true

@@ -94,7 +94,7 @@ func TestMoveToAnExpiredOrphanDirectoryIsUncertain(t *testing.T) {
 		h.applyManifests(fmt.Sprintf("m1:5 m%d:%d", step%2*3, 10+step), "m1:5")
 	}
 	h.moveInstance(0, "m2:5")
-	h.expectUncertainNames("db-5-0")
+	h.expectUncertainNames("db-5-0", "db-*")
 }
 
 // Each instance has one index. A rollback returns to a version that declares the same instances.
@@ -211,5 +211,66 @@ func TestMoveToARowThatAnEarlierReleaseReusedIsUncertain(t *testing.T) {
 	h.applyManifests("m1:5 m2:5", "m1:5", "m1:5 m3:5")
 	plan.ClearLaterRows(h.getActive())
 	h.moveInstance(0, "m2:5")
+	h.expectUncertainNames("db-5-0", "db-*")
+}
+
+func TestMoveToAnUntracedRowAtAnotherPortIsUncertain(t *testing.T) {
+	h := newUpgradedHistory(t)
+	h.versions = []*plan.Plan{h.getActive()}
+	h.moveInstance(0, "m1:6")
 	h.expectUncertainNames("db-5-0")
+}
+
+func TestUnrecordedDirectoryAtAnotherPortIsUncertain(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m2:7 m2:5", "m1:5 m2:7", "m1:5 m2:7 m3:5")
+	plan.ClearLaterRows(h.getActive())
+	h.moveInstance(0, "m2:6")
+	move := h.lastSuccessor.ListUncertainMoves()[0]
+	for name, expected := range map[string]bool{"db-5-0": true, "db-6-0": true, "db-7-0": false, "db-1-5-0": false, "db-5-0.damaged": false} {
+		if actual := move.IsUncertain(name); actual != expected {
+			t.Errorf("IsUncertain(%q) = %t, expected %t", name, actual, expected)
+		}
+	}
+}
+
+func TestReturnToADirectoryThatTwoInstancesHadIsUncertain(t *testing.T) {
+	for index := range 2 {
+		for _, destination := range []string{"m1:5", "m1:6"} {
+			h := planHistory{t: t}
+			h.applyManifests("m1:5", "m1:6")
+			h.moveInstance(0, "m2:6")
+			h.applyManifests("m2:6 m1:6")
+			h.moveInstance(1, "m3:6")
+			h.applyManifests("m2:6 m3:6")
+			h.moveInstance(index, destination)
+			if moves := h.lastSuccessor.ListUncertainMoves(); len(moves) != 1 || !slices.Contains(moves[0].UncertainNames, "db-5-0") {
+				t.Errorf("the move of db/%d to %s gives the uncertain moves %v, expected one with db-5-0", index, destination, moves)
+			}
+		}
+	}
+}
+
+func TestReturnToTheDirectoryOfARemovedSiblingIsUncertain(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5", "m1:6")
+	h.moveInstance(0, "m2:6")
+	h.applyManifests("m2:6", "m2:6 m1:6", "m2:6", "m2:5") // the last one could reuse the row of the sibling
+	h.moveInstance(0, "m1:5")
+	h.expectUncertainNames("db-5-0")
+}
+
+func TestReturnToAnInheritedDirectoryIsCertain(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		h := planHistory{t: t, reclaimsRows: true}
+		h.applyManifests("m1:5 m2:5", "m1:6 m2:6")
+		if isUpgraded {
+			plan.ClearLaterRows(h.getActive())
+			h.versions = []*plan.Plan{h.getActive()}
+		}
+		h.moveInstance(0, "m3:6")
+		h.moveInstance(0, "m1:6")
+		h.expectDirectories("m1-5-0 m2-5-0")
+		h.expectUncertainNames()
+	}
 }

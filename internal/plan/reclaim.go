@@ -188,6 +188,7 @@ func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other permanently.
 	var owners []region.InstanceID
 	for heir, owner := range s.active.directoryOwners {
+		isFree[heir] = isFree[heir] && !s.recordsSharedDirectory(heir, owner)
 		machine := s.active.Instances[heir].Machine
 		if isGone := isFree[heir] && s.active.IsRevoked(machine) && s.next.Machines[machine].IsRemoved; heir != owner && !isGone {
 			owners = append(owners, owner)

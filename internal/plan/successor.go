@@ -25,6 +25,7 @@ type Successor struct {
 	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
 	ambiguousPortChanges []Move
 	movesToNewRows       []Move
+	movesToFormerRows    []Move
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.

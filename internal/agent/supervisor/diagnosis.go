@@ -23,6 +23,8 @@ type Inspector interface {
 	CheckLaunches() map[region.InstanceID]error
 	// IsDirectoryUsed reports whether an instance may have left data in instances/directoryName.
 	IsDirectoryUsed(directoryName string) bool
+	// ListDirectoryNames returns the entries of instances/.
+	ListDirectoryNames() ([]string, error)
 }
 
 // Diagnosis outlasts an attempt, since a crash loop is in its next attempt when the operator asks.
@@ -95,3 +97,6 @@ func (EmulationInspector) CheckLaunches() map[region.InstanceID]error { return n
 
 // IsDirectoryUsed implements Inspector.
 func (EmulationInspector) IsDirectoryUsed(string) bool { return false }
+
+// ListDirectoryNames implements Inspector.
+func (EmulationInspector) ListDirectoryNames() ([]string, error) { return []string{}, nil }

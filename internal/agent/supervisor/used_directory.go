@@ -17,3 +17,16 @@ func (s *Supervisor) IsDirectoryUsed(directoryName string) bool {
 	_, err = directory.Readdirnames(1)
 	return !errors.Is(err, io.EOF)
 }
+
+// ListDirectoryNames implements Inspector.
+func (s *Supervisor) ListDirectoryNames() ([]string, error) {
+	entries, err := os.ReadDir(s.getInstancesDirectory())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, nil
+}

@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-// ListUsedDirectories returns those of directoryNames that have data on the machine of target.
+// ListUsedDirectories returns the directories with data on the machine of target that match one of directoryNames, by plan.MatchesDirectory.
 func (c Client) ListUsedDirectories(ctx context.Context, target Target, directoryNames []string) (usedNames []string, err error) {
 	body, err := json.Marshal(directoryNames)
 	if err == nil {

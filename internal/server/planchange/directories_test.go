@@ -62,7 +62,7 @@ func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
 	}{
 		{expected: "<nil>"},
 		{usedNames: []string{"job-0-0"}, expected: "job/0 on m2 gets job-0-0, and there is data in job-0-0"},
-		{failure: io.EOF, expected: "down or too old to check job-0-0 (EOF)"},
+		{failure: io.EOF, expected: "down or too old to check job-0-0, job-* (EOF)"},
 		{failure: io.EOF, isChecked: true, expected: "<nil>"},
 	} {
 		change, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2", DirectoriesChecked: test.isChecked}}, 1)

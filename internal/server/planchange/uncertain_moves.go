@@ -15,7 +15,7 @@ import (
 
 const maxConcurrentDirectoryQueries = 64
 
-// DirectoryQuery returns those of directoryNames that have data on machine.
+// DirectoryQuery returns the directories with data on machine that match one of directoryNames, by plan.MatchesDirectory.
 type DirectoryQuery func(machine region.MachineID, directoryNames []string) (usedNames []string, err error)
 
 // CheckUncertainMoves refuses a move whose data directory neither the plan nor the destination's agent shows to be right.
@@ -53,7 +53,7 @@ func (c *Change) listDirectoryProblems(machine region.MachineID, moves []plan.Un
 	usedNames, err := query(machine, directoryNames)
 	for _, move := range moves {
 		subject := formatPlacement(c.Next, move.Destination) + " gets " + move.DirectoryName
-		names := slices.DeleteFunc(slices.Clone(move.UncertainNames), func(name string) bool { return !slices.Contains(usedNames, name) })
+		names := slices.DeleteFunc(slices.Clone(usedNames), func(name string) bool { return !move.IsUncertain(name) })
 		if err != nil {
 			problems = append(problems, fmt.Sprintf("%s, and the agent is down or too old to check %s (%v)", subject, formatNames(move.UncertainNames), err))
 		} else if len(names) > 0 {
