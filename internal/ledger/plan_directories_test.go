@@ -115,6 +115,21 @@ func TestStopFollowsTheDataDirectory(t *testing.T) {
 	l.expectStopHolds("db/0")
 }
 
+func TestMoveBackAtAnotherPortEndsTheStopOfItsDirectory(t *testing.T) {
+	const moved = "{name: db, machines: [m1], port: 2}"
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1], port: 1}]")
+	l.submitControl(ActionStop, "db/0")
+	l.applyServices("{name: db, machines: [m2], port: 2}")
+	l.submitControl(ActionStart, "db/0")
+	l.submitControl(ActionStop, "db/0")
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(1, m1, 2) }), "")
+	l.expectStopHolds("")
+	for _, services := range []string{moved, "", moved} {
+		l.applyServices(services)
+	}
+	l.expectStopHolds("")
+}
+
 func TestRowOfAStoppedInstanceIsNotReused(t *testing.T) {
 	const first = regiontest.TwoMachines + "services: [{name: db, machines: [m1]}, {name: web, machines: [m1]}]"
 	l := newRunningLedger(t, first)

@@ -182,19 +182,20 @@ func (s *State) restoreStops(machine region.MachineID) {
 }
 
 // carryStops gives each row that next adds the order of the instance that it continues: that of pairContinuedInstances,
-// or else one that had its data directory before an earlier removal. A move requires a stop, and so ends it.
+// or else one that had its data directory before an earlier removal. A move requires a stop, and so ends it,
+// along with the order that an earlier removal left in the destination's directory.
 func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.InstanceID) {
 	if !s.HasRules(Version3) {
 		return
 	}
 	carried.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
 	carried.stopRecords.hadPower = slices.Clone(s.stopRecords.hadPower)
-	hasNoOrder := map[region.InstanceID]bool{}
+	hasNoOrder, isMoved := map[region.InstanceID]bool{}, map[region.InstanceID]bool{}
 	for _, id := range reused {
 		hasNoOrder[id] = true
 	}
 	for _, relocation := range plan.ListRelocations(s.plan, next) {
-		hasNoOrder[relocation.Origin], hasNoOrder[relocation.Destination] = true, true
+		hasNoOrder[relocation.Origin], hasNoOrder[relocation.Destination], isMoved[relocation.Destination] = true, true, true
 		carried.instances[relocation.Origin].Hold &^= HoldGrants
 	}
 	isHeld := func(id region.InstanceID) bool {
@@ -209,14 +210,17 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 				origin = users[slices.IndexFunc(users, isHeld)]
 			}
 		}
-		index, machineIndex := region.LedgerIndex(0), carried.machines[next.Instances[id].Machine].stopIndex
-		switch record := &carried.instances[id]; {
-		case isHeld(origin):
+		if isHeld(origin) {
 			if former := &carried.instances[origin]; former.Phase.IsOpen() { // it must still end, and before the grants of its dependencies
 				carried.setStopIndex(origin, transferredOrder)
 			} else {
 				former.Hold &^= HoldGrants
 			}
+		}
+		inheritsOrder := isHeld(origin) && (isPaired || !isMoved[id])
+		index, machineIndex := region.LedgerIndex(0), carried.machines[next.Instances[id].Machine].stopIndex
+		switch record := &carried.instances[id]; {
+		case inheritsOrder:
 			record.Hold, index = record.Hold|HoldGrants, s.stopRecords.getIndex(origin)
 		case !s.plan.HasMachine(next.Instances[id].Machine, next.Machines[next.Instances[id].Machine].Name):
 			record.Hold &^= HoldGrants
@@ -226,7 +230,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 			record.Hold, index = record.Hold|HoldGrants, machineIndex
 		}
 		carried.setStopIndex(id, index)
-		carried.setHadPower(id, isHeld(origin) && s.plan.IsDeclared(origin) && s.HadPowerAtStop(origin))
+		carried.setHadPower(id, inheritsOrder && s.plan.IsDeclared(origin) && s.HadPowerAtStop(origin))
 	}
 }
 
