@@ -24,6 +24,11 @@ func (s *Successor) ListAmbiguousPortChanges() []Move { return s.ambiguousPortCh
 func (s *Successor) assignDirectories() {
 	active, p := s.active, s.next
 	p.directoryOwners = s.carryRowPairs(active.directoryOwners)
+	for id, owner := range s.restoredOwners {
+		if !p.IsDeclared(id) { // the origin of a move
+			p.directoryOwners[id] = owner
+		}
+	}
 	a, added := directoryAssigner{s, map[region.InstanceID]bool{}}, ListAddedInstances(active, p)
 	for _, id := range added {
 		a.isPending[id] = true

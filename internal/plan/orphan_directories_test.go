@@ -179,6 +179,18 @@ func TestRollbackRestoresTheNumberOfADirectory(t *testing.T) {
 	h.expectDirectories("m2-5-1")
 }
 
+func TestRollbackRestoresTheDirectoryOfAMoveOrigin(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5", "m1:7")
+	h.moveInstance(0, "m2:7")
+	h.applyManifests("m2:7", "m2:5", "m2:6")
+	h.expectNoRows(1)
+	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[2]) })
+	h.moveInstance(0, "m1:7")
+	h.expectDirectories("m1-5-0")
+	h.expectUncertainNames()
+}
+
 // newUpgradedHistory returns the versions in which db/0 left m1 under an earlier release.
 func newUpgradedHistory(t *testing.T) *planHistory {
 	h := &planHistory{t: t, reclaimsRows: true}

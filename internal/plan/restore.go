@@ -26,8 +26,12 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 	}
 	convertIDs()
 	isNeeded := map[region.InstanceID]bool{}
+	var lostHeirs []region.InstanceID // origins of moves that had inherited a directory, and whose rows have been reused
 	for _, move := range earlier.Moves {
 		isNeeded[move.Origin] = true
+		if owner := earlier.GetDirectoryOwner(move.Origin); owner != move.Origin && ids[move.Origin] == noInstance {
+			isNeeded[owner], lostHeirs = true, append(lostHeirs, move.Origin)
+		}
 	}
 	for heir, owner := range earlier.directoryOwners { // the row of the owner names the directory
 		isNeeded[owner] = isNeeded[owner] || earlier.IsDeclared(heir) && !s.active.IsDeclared(ids[heir])
@@ -56,6 +60,9 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 		if owner := ids[earlier.GetDirectoryOwner(region.InstanceID(id))]; owner != noInstance {
 			s.restoredOwners[ids[id]] = owner
 		}
+	}
+	for _, heir := range lostHeirs {
+		s.restoredOwners[ids[heir]] = ids[earlier.GetDirectoryOwner(heir)]
 	}
 	return mapping.services
 }

@@ -318,6 +318,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A move back at the first port got a sibling's data](plans-94-return-to-first-port.md)
 - [After the upgrade, a move back with another port got an empty directory](plans-93-return-with-other-port-after-upgrade.md)
 - [A move back with another port restored an earlier stop](plans-95-move-back-restores-a-stop.md)
+- [After a rollback, a move back got an empty directory](plans-96-rollback-forgets-directory-of-move-origin.md)
 - [A renamed data directory blocked a launch after `recover`](repair-38-renamed-directory-blocks-a-launch.md)
 - [A member was granted alone while the others had not yet reported their stop](scheduler-53-late-stop-report-splits-a-quorum.md)
 - [A replaced instance kept its reservation after a change to `replace: never`](seed-replaced-instance-keeps-its-reservation.md)
