@@ -11,6 +11,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // expectUncertainNames checks the directories that the last change leaves to the agents.
@@ -189,6 +190,18 @@ func TestRollbackRestoresTheDirectoryOfAMoveOrigin(t *testing.T) {
 	h.moveInstance(0, "m1:7")
 	h.expectDirectories("m1-5-0")
 	h.expectUncertainNames()
+}
+
+// IN2 is expected to fail. The rollback ends the move at another port, which the plan takes for a removal and an addition.
+func TestKnownRollbackToAnotherPortForgetsTheDirectoryOfAMove(t *testing.T) {
+	h := planHistory{t: t, reclaimsRows: true}
+	h.applyManifests("m1:5 m3:5", "m1:6 m3:6", "m1:5 m3:5")
+	h.moveInstance(0, "m2:5")
+	h.changePlan(func(s *plan.Successor) { s.Restore(h.versions[1]) })
+	h.moveInstance(0, "m2:6")
+	name := nameDirectories(h.getActive())[h.getActive().Services[0].Instances[0]]
+	isChecked := slices.ContainsFunc(h.lastSuccessor.ListUncertainMoves(), func(move plan.UncertainMove) bool { return move.IsUncertain("db-5-0") })
+	testsupport.ExpectKnownIssue(t, name == "db m2 6 0" && !isChecked, "after a rollback to another port, a move back gets an empty directory")
 }
 
 // newUpgradedHistory returns the versions in which db/0 left m1 under an earlier release.
