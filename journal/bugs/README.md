@@ -306,6 +306,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [`1.200` beside `950,5` was read as 1.2](connectors-35-mixed-decimal-marks.md)
 - [A CSV file that was cut inside its last row was accepted](connectors-35-truncated-last-row.md)
 - [`probe: {http: }` became a TCP probe](connectors-35-probe-kind-without-value.md)
+- [A CSV title line was refused as a data row](connectors-100-title-line-refused.md)
 - [A return with another port lost the data directory](plans-64-return-with-other-port.md)
 - [`recover` took a damaged write-ahead log for a complete one](repair-34-recover-misses-damaged-write-ahead-log.md)
 - [A starting instance lost its probe to a new plan](agent-39-starting-instance-loses-its-probe.md)

@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -74,10 +75,18 @@ func (s *source) checkTitleLines(lines [][]byte, header tableHeader) {
 	for index, line := range lines {
 		cells := slices.DeleteFunc(splitLine(line, header.delimiter), func(cell string) bool { return cell == "" })
 		count := len(header.required)
-		if header.resemblesRow(line) || len(cells) >= count && IsValidName(cells[0]) && !strings.Contains(strings.Join(cells[:count], ""), " ") {
+		if header.resemblesRow(line, header.mayBeValue) || len(cells) >= count && IsValidName(cells[0]) && !strings.Contains(strings.Join(cells[:count], ""), " ") {
 			s.reportf(index+1, "data row above the header on line %d; move it below the header or delete it", len(lines)+1)
 		}
 	}
+}
+
+// titleWordPattern matches a word that no required column holds: a comment, a remark, a rule or a label.
+var titleWordPattern = regexp.MustCompile(`^[^\pL\pN_:."]|[^:]:$`)
+
+// mayBeValue distinguishes the cell of a required column from a word of a title, such as "Exported:".
+func (h tableHeader) mayBeValue(column, cell string) bool {
+	return isOneWord(column, cell) && !titleWordPattern.MatchString(cell) && (column != h.required[0] || IsValidName(strings.Trim(cell, `"`)))
 }
 
 // countColumns omits the unnamed columns that trailing delimiters add.

@@ -31,19 +31,21 @@ func (h tableHeader) hasSeveralRows(record []byte) bool {
 	}
 	rowCount := 0
 	for line := range bytes.Lines(record) {
-		if h.resemblesRow(line) {
+		if h.resemblesRow(line, isOneWord) {
 			rowCount++
 		}
 	}
 	return rowCount > 1
 }
 
-// resemblesRow reports whether a line has one word in each required column, with its quotes read as text or as quotes.
-func (h tableHeader) resemblesRow(line []byte) bool {
+func isOneWord(_, cell string) bool { return len(strings.Fields(cell)) == 1 }
+
+// resemblesRow reports whether isValue holds for each required column of a line, with its quotes read as text or as quotes.
+func (h tableHeader) resemblesRow(line []byte, isValue func(column, cell string) bool) bool {
 	hasRequiredCells := func(cells []string) bool {
 		return !slices.ContainsFunc(h.required, func(name string) bool {
 			index := slices.Index(h.names, name)
-			return index >= len(cells) || len(strings.Fields(cells[index])) != 1
+			return index >= len(cells) || !isValue(name, strings.TrimSpace(cells[index]))
 		})
 	}
 	reader := newCSVReader(line, h.delimiter)

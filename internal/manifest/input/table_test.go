@@ -183,3 +183,14 @@ func TestTruncatedLastRowIsRefused(t *testing.T) {
 		inputtest.CheckEqual(t, []string{"a 1 0", "b 600 0"}, actual)
 	}
 }
+
+// MA10
+func TestTitleWithOneWordInEachColumnIsSkipped(t *testing.T) {
+	for _, title := range []string{"Exported:,2027-01-09", "(required),(required)", "#name,idle_watts_in_W", "-------,-------", "9/1/2027,10:00"} {
+		for _, table := range []string{"\nname,idle_watts\na,1\n", "\nidle_watts,name\n1,a\n"} {
+			actual, err := readTable(t, title+table)
+			inputtest.CheckErrors(t, err)
+			inputtest.CheckEqual(t, []string{"a 1 0"}, actual)
+		}
+	}
+}
