@@ -23,7 +23,7 @@ func parseLaunch(record input.Record) Launch {
 		Command:     parseCommand(record, "command"),
 		StopCommand: parseCommand(record, "stop_command"),
 		Env:         parseEnvironment(record.Get("env")),
-		Probe:       parseProbe(record.Get("probe"), probeKeys),
+		Probe:       parseProbe(record.Get("probe"), probeKeys, parsePort(record.Get("port"), 0) != 0),
 		User:        record.Get("user").ParseText(),
 	}
 	if launch.User != "" && !IsValidUser(launch.User) {
@@ -72,13 +72,14 @@ func parseEnvironment(mapping input.Value) map[string]string {
 }
 
 // parseProbe accepts a mapping with timing keys alone, which adjusts the default probe.
-func parseProbe(value input.Value, keys []string) Probe {
+// isTCPByDefault means that the default probe is TCP for every instance.
+func parseProbe(value input.Value, keys []string, isTCPByDefault bool) Probe {
 	probe := NewProbe(ProbeDefault)
 	if !value.IsSet() {
 		return probe
 	}
 	record, _ := value.ParseRecord(keys...)
-	probe.Kind = selectProbeKind(record)
+	probe.Kind = selectProbeKind(record, isTCPByDefault)
 	switch argument := record.Get(string(probe.Kind)); probe.Kind {
 	case ProbeHTTP:
 		probe.Target = argument.ParseText()
@@ -111,7 +112,7 @@ func parseProbe(value input.Value, keys []string) Probe {
 		if probe.Revisions == nil {
 			probe.Revisions = map[string]Probe{}
 		}
-		probe.Revisions[name.ParseText()] = parseProbe(entry, revisionProbeKeys)
+		probe.Revisions[name.ParseText()] = parseProbe(entry, revisionProbeKeys, isTCPByDefault)
 	})
 	return probe
 }
@@ -122,11 +123,11 @@ func IsValidProbePath(path string) bool {
 	return err == nil && path[0] == '/'
 }
 
-func selectProbeKind(record input.Record) ProbeKind {
+func selectProbeKind(record input.Record, isTCPByDefault bool) ProbeKind {
 	selected, disabled := ProbeDefault, ProbeDefault
 	for _, key := range probeKinds {
 		switch kind, argument := ProbeKind(key), record.Get(key); {
-		case argument.IsBlank():
+		case argument.IsBlank() && (kind != ProbeTCP || !isTCPByDefault): // as null, it would select another kind
 			disabled = kind
 		case !argument.IsDeclared():
 		case !argument.IsSet() && kind != ProbeGRPC: // "" names the whole server in gRPC health checks

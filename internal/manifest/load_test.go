@@ -133,10 +133,14 @@ func TestLoadRejectsInvalidServiceFieldsWithoutQuotingSecrets(t *testing.T) {
 // MA10
 func TestProbeKindWithoutAValueIsRefused(t *testing.T) {
 	for _, kind := range probeKinds {
-		_, err := loadEdited(t, "name: db", "name: db, port: 80, probe: {"+kind+": }")
+		port := "80"
+		if kind == string(ProbeTCP) {
+			port = "0"
+		}
+		_, err := loadEdited(t, "name: db", "name: db, port: "+port+", probe: {"+kind+": }")
 		inputtest.CheckErrors(t, err, "region.yaml:5: probe selects no check, since "+kind+" is false or empty")
 	}
-	for probe, expected := range map[string]ProbeKind{"": ProbeDefault, "{http: null}": ProbeDefault, "{http: , tcp: true}": ProbeTCP} {
+	for probe, expected := range map[string]ProbeKind{"": ProbeDefault, "{http: null}": ProbeDefault, "{tcp: }": ProbeDefault, "{http: , tcp: true}": ProbeTCP} {
 		loaded, err := loadEdited(t, "name: db", "name: db, port: 80, probe: "+probe)
 		inputtest.CheckErrors(t, err)
 		inputtest.CheckEqual(t, expected, loaded.Services[0].Launch.Probe.Kind)

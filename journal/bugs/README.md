@@ -307,6 +307,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A CSV file that was cut inside its last row was accepted](connectors-35-truncated-last-row.md)
 - [`probe: {http: }` became a TCP probe](connectors-35-probe-kind-without-value.md)
 - [A CSV title line was refused as a data row](connectors-100-title-line-refused.md)
+- [Unambiguous manifests of `fef1084` were refused](connectors-100-release-manifests-refused.md)
+- [A cut before the last comma of a CSV row was accepted](connectors-100-cut-before-last-comma.md)
 - [A return with another port lost the data directory](plans-64-return-with-other-port.md)
 - [`recover` took a damaged write-ahead log for a complete one](repair-34-recover-misses-damaged-write-ahead-log.md)
 - [A starting instance lost its probe to a new plan](agent-39-starting-instance-loses-its-probe.md)

@@ -19,6 +19,7 @@ type tableHeader struct {
 	line      int
 	endOffset int
 	required  []string
+	known     []string // the columns that are not ignored
 	// hasTrailingDelimiters caches hasExcessInEveryRow. parseRows sets it.
 	hasTrailingDelimiters func() bool
 }
@@ -54,6 +55,7 @@ func (s *source) findHeader(text []byte, columns Columns) (tableHeader, bool) {
 			}
 			missing := header.listAbsent(columns.Required)
 			if len(missing) == 0 {
+				header.known = columns.ListNames()
 				s.checkTitleLines(lines[:lineIndex], header)
 				s.checkColumnNames(header, columns)
 				return header, true
@@ -89,13 +91,9 @@ func (h tableHeader) mayBeValue(column, cell string) bool {
 	return isOneWord(column, cell) && !titleWordPattern.MatchString(cell) && (column != h.required[0] || IsValidName(strings.Trim(cell, `"`)))
 }
 
-// countColumns omits the unnamed columns that trailing delimiters add.
-func (h tableHeader) countColumns() int {
-	count := len(h.names)
-	for count > 0 && h.names[count-1] == "" {
-		count--
-	}
-	return count
+// readsColumnFrom reports whether the caller reads the column at index or a later one.
+func (h tableHeader) readsColumnFrom(index int) bool {
+	return slices.ContainsFunc(h.names[min(index, len(h.names)):], func(name string) bool { return slices.Contains(h.known, name) })
 }
 
 // listAbsent returns those of names that the header lacks.

@@ -69,18 +69,45 @@ func (h tableHeader) hasExcessInEveryRow(text []byte) bool {
 func areBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }
 
 // A number may follow a currency sign, and may precede a unit and further words. An address matches neither pattern.
+// The groups are the fraction and the unit.
 var (
-	groupedNumberPattern = regexp.MustCompile(`^\p{Sc}?[1-9]\d{0,2},\d{3}(\.\d+)?\pL*(\pZ|$)`)
-	decimalCommaPattern  = regexp.MustCompile(`^\p{Sc}?\d+,\d+\pL*(\pZ|$)`)
+	groupedNumberPattern = regexp.MustCompile(`^\p{Sc}?[1-9]\d{0,2},\d{3}(?:\.(\d+))?(\pL*)(?:\pZ|$)`)
+	decimalCommaPattern  = regexp.MustCompile(`^\p{Sc}?\d+,(\d+)(\pL*)(?:\pZ|$)`)
 )
 
-// mayBeSplitNumber takes two adjacent cells of a row with an empty excess. If every row has that, only the form 1,200 is ambiguous.
-func (h tableHeader) mayBeSplitNumber(left, right string) bool {
-	if h.delimiter != ',' {
+// These match no unit, the start of one of the quantity, and any unit in another script.
+var (
+	powerUnitPattern = regexp.MustCompile(`(?i)^$|^[km]?(w|va)|[^a-z]`)
+	timeUnitPattern  = regexp.MustCompile(`(?i)^$|^[smh]|[^a-z]`)
+)
+
+// nameColumns are those of any table whose values have no comma.
+var nameColumns = []string{"name", "domain", "pool", "service", "machine"}
+
+// mayBeSplitNumber reports whether the cells at index and after it can be one value, in a row with an empty excess.
+// If every row has that, only the form 1,200 is ambiguous.
+func (h tableHeader) mayBeSplitNumber(cells []string, index int) bool {
+	if h.delimiter != ',' || !h.readsColumnFrom(index) {
 		return false
 	}
-	joined := left + "," + right
-	return groupedNumberPattern.MatchString(joined) || !h.hasTrailingDelimiters() && decimalCommaPattern.MatchString(joined)
+	joined := strings.TrimSpace(cells[index]) + "," + cells[index+1]
+	match := groupedNumberPattern.FindStringSubmatch(joined)
+	if match == nil && !h.hasTrailingDelimiters() {
+		match = decimalCommaPattern.FindStringSubmatch(joined)
+	}
+	if match == nil {
+		return false
+	}
+	switch column, fraction, unit := h.names[index], match[1], match[2]; {
+	case !slices.Contains(h.known, column): // it may hold any quantity
+		return true
+	case strings.HasSuffix(column, "watts"):
+		return powerUnitPattern.MatchString(unit)
+	case strings.HasSuffix(column, "seconds"):
+		return timeUnitPattern.MatchString(unit)
+	default: // a name or an integer
+		return !slices.Contains(nameColumns, column) && unit == "" && strings.Trim(fraction, "0") == ""
+	}
 }
 
 // checkCellCount rejects a row whose number of cells shows that its values are in other columns than intended.
@@ -93,7 +120,7 @@ func (h tableHeader) checkCellCount(cells []string) error {
 		switch text, delimiter := strings.Trim(cell, " "), string(h.delimiter); {
 		case len(cells) < len(h.names) && strings.HasPrefix(text, delimiter) && strings.HasSuffix(text, delimiter):
 			return fmt.Errorf(`two quotes join column %d with the next; remove them, or write each as """"`, index+1)
-		case hasEmptyExcess && index > 0 && h.mayBeSplitNumber(strings.TrimSpace(cells[index-1]), cell):
+		case hasEmptyExcess && index > 0 && h.mayBeSplitNumber(cells, index-1):
 			return fmt.Errorf("the row has more cells than the header, so %.40s,%.40s may be one number; remove its comma, or the last of the row", cells[index-1], cell)
 		}
 	}

@@ -128,12 +128,12 @@ func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
 		reader := newCSVReader(text, header.delimiter)
 		var storage []string // one allocation holds the cells of many rows
 		// A short row shows that the writer omits empty cells, so a last row of that length may be complete.
-		minCellCount := header.countColumns()
+		minCellCount := len(header.names)
 		for {
 			row, exists := reader.parseRow(text, header)
 			if row.err == nil && len(row.cells) < minCellCount && !areBlank(row.cells) {
 				minCellCount = len(row.cells)
-				if lastByte := text[reader.InputOffset()-1]; lastByte != '\n' && lastByte != '\r' {
+				if header.mayLackValue(len(row.cells), text[reader.InputOffset()-1]) {
 					row.err = errTruncatedRow
 				}
 			}
@@ -146,6 +146,18 @@ func parseRows(text []byte, header tableHeader) iter.Seq[parsedRow] {
 				return
 			}
 		}
+	}
+}
+
+// mayLackValue reports whether a truncation after lastByte, in a row of cellCount cells, can have changed a column that is read.
+func (h tableHeader) mayLackValue(cellCount int, lastByte byte) bool {
+	switch lastByte {
+	case '\n', '\r':
+		return false
+	case '"': // the last cell is complete
+		return h.readsColumnFrom(cellCount)
+	default:
+		return h.readsColumnFrom(cellCount - 1)
 	}
 }
 

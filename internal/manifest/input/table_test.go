@@ -173,11 +173,12 @@ func TestGroupedNumberBesideAnotherDecimalMarkIsRefused(t *testing.T) {
 // MA10
 func TestTruncatedLastRowIsRefused(t *testing.T) {
 	const header = "name,idle_watts,port"
-	for _, rows := range []string{"\na,1,80\nb,60", "\ra,1,\rb", "\n,\nb,60"} {
+	for _, rows := range []string{"\na,1,80\nb,60", "\ra,1,\rb", "\n,\nb,60", ",\na,1,80,\nb,600,8", ",note\na,1,80,x\nb,600,8", ",note\na,1,80,x\nb,600,", "\na,1,80\nb,\"600\""} {
 		_, err := readTable(t, header+rows)
 		inputtest.CheckErrors(t, err, ":3: the last row lacks cells and a line ending")
 	}
-	for _, rows := range []string{"\na,1,\nb,600,", "\na,1\nb,600", ",\na,1,,\nb,600,", "\r\na,1,\r\nb,600\r", "\na,1,\nb,600,\n "} {
+	for _, rows := range []string{"\na,1,\nb,600,", "\na,1\nb,600", ",\na,1,\nb,600,", ",,\na,1,,,\nb,600,,", ",owner,note\na,1,,x,y\nb,600,,x", ",note\na,1,,x\nb,600,\"\"",
+		"\r\na,1,\r\nb,600\r", "\na,1,\nb,600,\n "} {
 		actual, err := readTable(t, header+rows)
 		inputtest.CheckErrors(t, err)
 		inputtest.CheckEqual(t, []string{"a 1 0", "b 600 0"}, actual)
@@ -192,5 +193,30 @@ func TestTitleWithOneWordInEachColumnIsSkipped(t *testing.T) {
 			inputtest.CheckErrors(t, err)
 			inputtest.CheckEqual(t, []string{"a 1 0"}, actual)
 		}
+	}
+}
+
+// MA10
+func TestCellsThatCannotBeOneNumberAreAccepted(t *testing.T) {
+	for content, expected := range map[string][]string{
+		"name,port,idle_watts,nic\na,4,95,100GbE,\n":           {"a 95 4"},
+		"name,port,idle_watts,size\na,4,95,2U,\nb,,2,\n":       {"a 95 4", "b 2 0"},
+		"name,idle_watts,port,psu\na,1.5,4,750W,\n":            {"a 1.5 4"},
+		"name,idle_watts,port,size\na,1.5,4,2U,\nb,2,,\n":      {"a 1.5 4", "b 2 0"},
+		"name,port,idle_watts\na,4,150.5,\n":                   {"a 150.5 4"},
+		"name,port,idle_watts\na,4,95,\nb,,2\n":                {"a 95 4", "b 2 0"},
+		"name,idle_watts,port\n7,150,,\n":                      {"7 150 0"},
+		"name,idle_watts,port,rack,weight\na,1.5,,12,200kg,\n": {"a 1.5 0"},
+	} {
+		actual, err := readTable(t, content)
+		inputtest.CheckErrors(t, err)
+		inputtest.CheckEqual(t, expected, actual)
+	}
+	for _, content := range []string{
+		"name,port,idle_watts,note\na,,1,200Watts,\n", "name,port,idle_watts,note\na,,1,2kW,\nb,,2,\n", "name,port,idle_watts,note\na,,1,200 peak,\n",
+		"name,port,idle_watts\na,8,080,\n", "name,port,idle_watts\na,80,0,\nb,,2\n", "name,weight,note,idle_watts,port\na,1,200kg,5,600,\n",
+	} {
+		_, err := readTable(t, content)
+		inputtest.CheckErrors(t, err, ":2: the row has more cells than the header")
 	}
 }
