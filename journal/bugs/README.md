@@ -310,6 +310,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Unambiguous manifests of `fef1084` were refused](connectors-100-release-manifests-refused.md)
 - [A cut before the last comma of a CSV row was accepted](connectors-100-cut-before-last-comma.md)
 - [An upgrade left the former sync and state holder running](connectors-101-upgrade-leaves-former-processes.md)
+- [The readiness probe of a sidecar was dropped without a note](connectors-102-sidecar-probe.md)
 - [A return with another port lost the data directory](plans-64-return-with-other-port.md)
 - [`recover` took a damaged write-ahead log for a complete one](repair-34-recover-misses-damaged-write-ahead-log.md)
 - [A starting instance lost its probe to a new plan](agent-39-starting-instance-loses-its-probe.md)

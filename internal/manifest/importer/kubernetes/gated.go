@@ -39,6 +39,9 @@ func (c *Cluster) addGatedService(imported *manifest.Import, found *workload, na
 	if found.probe.hasOthers {
 		imported.AddNotef(found.position, "%s is probed only at port %d, although several containers have a readiness probe; the base file can give it another probe", service.Name, probe.Port)
 	}
+	if found.hasSidecarProbe {
+		imported.AddNotef(found.position, "%s is probed without the readiness probe of its sidecar in initContainers; the base file can give it another probe", service.Name)
+	}
 	if count := found.otherProbeCount; count > 0 {
 		imported.SetAsidef(found.position, "%d of %d pods of %s declare another readiness probe than the one that applies to all", count, len(found.placements), service.Name)
 	}

@@ -44,6 +44,8 @@ type podTemplate struct {
 	revision    string // with which the pod calls lumen wait
 	isStatic    bool
 	hasOrdinals bool
+	// hasSidecarProbe means that an init container has a readiness probe, which probe omits.
+	hasSidecarProbe bool
 	// isCaller means that it has the init container of the admission policy.
 	isCaller     bool
 	callerPorts  manifest.HostPorts // as in manifest.Placement
@@ -139,7 +141,7 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
 			probe: translateProbe(object, findProbedPort), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
-			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
+			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace, hasSidecarProbe: hasSidecarProbe(object),
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),

@@ -115,6 +115,15 @@ func translateProbe(object *Object, findProbedPort func(containerPort uint16) ui
 	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port that an agent can reach")}
 }
 
+func hasSidecarProbe(object *Object) bool {
+	for _, c := range object.Spec.InitContainers {
+		if c.ReadinessProbe != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // isPodAddress reports whether the host of a probe is the address at which an agent probes the pod.
 func isPodAddress(object *Object, host string) bool {
 	address, err := netip.ParseAddr(host)

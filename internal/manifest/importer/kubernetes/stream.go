@@ -40,6 +40,8 @@ type Object struct {
 			Name    string
 			Command []string
 			Env     []struct{ Name, Value string }
+			// Kubernetes allows one only in a sidecar, which has restartPolicy Always.
+			ReadinessProbe *struct{}
 		}
 		NodeSelector struct {
 			Hostname string `json:"kubernetes.io/hostname"`
