@@ -39,8 +39,12 @@ type reordering struct {
 	lockedOut    startSet            // they fit in no order, or depend on such instances
 	silentStarts []region.InstanceID // blocked, not yet preemptible, and counted as not started
 	isFinishable map[startSet]bool
+	groupStarts  []groupStart // of the orders that the search has found
 	stepCount    int
 }
+
+// groupStart is a step of an order that fits: members start at once after started.
+type groupStart struct{ started, members startSet }
 
 type requirement struct {
 	instances startSet
@@ -182,20 +186,21 @@ func (o *reordering) addDraw(headrooms map[region.DomainID]region.Milliwatts, id
 	return fits
 }
 
-// canFinish reports whether some order fits all instances that started lacks. It is false beyond maxReorderSteps.
+// canFinish reports whether some order fits all instances that started lacks. Beyond maxReorderSteps, only the orders
+// that have been found count. A pass asks for one member of a group at a time, so those include the partial steps.
 func (o *reordering) canFinish(started startSet) bool {
-	if isFinishable, isKnown := o.isFinishable[started]; isKnown || o.stepCount > maxReorderSteps {
-		return isFinishable
+	if _, isKnown := o.isFinishable[started]; !isKnown && o.stepCount <= maxReorderSteps {
+		o.stepCount++
+		o.isFinishable[started] = o.searchOrders(started)
 	}
-	o.stepCount++
-	o.isFinishable[started] = o.searchOrders(started)
-	return o.isFinishable[started]
+	isPartOf := func(step groupStart) bool { return started&^step.members == step.started }
+	return o.isFinishable[started] || o.stepCount > maxReorderSteps && slices.ContainsFunc(o.groupStarts, isPartOf)
 }
 
 // canStartWhole reports whether some order fits that starts the remaining members of a group at once.
 func (o *reordering) canStartWhole(group region.ServiceID, started startSet) bool {
 	whole := *o
-	whole.quorumCounts, whole.isFinishable, whole.stepCount = maps.Clone(o.quorumCounts), map[startSet]bool{}, 0
+	whole.quorumCounts, whole.isFinishable, whole.groupStarts, whole.stepCount = maps.Clone(o.quorumCounts), map[startSet]bool{}, nil, 0
 	whole.quorumCounts[group] = o.members[group].count()
 	return whole.quorumCounts[group] <= o.quorumCounts[group] || o.members[group]&^started == 0 || whole.canFinish(started&^o.members[group])
 }
@@ -246,7 +251,11 @@ func (o *reordering) hasRequirements(index int, started startSet) bool {
 // searchStarts tries each way of adding startCount of candidates to chosen.
 func (o *reordering) searchStarts(headrooms map[region.DomainID]region.Milliwatts, started, chosen, candidates startSet, startCount int) bool {
 	if startCount == 0 {
-		return o.canFinish(started | chosen)
+		isFinishable := o.canFinish(started | chosen)
+		if isFinishable && chosen.count() > 1 {
+			o.groupStarts = append(o.groupStarts, groupStart{started, chosen})
+		}
+		return isFinishable
 	}
 	for ; candidates.count() >= startCount && o.stepCount <= maxReorderSteps; candidates &= candidates - 1 {
 		o.stepCount++

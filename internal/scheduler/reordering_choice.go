@@ -103,6 +103,6 @@ func (o *reordering) omitLockedOut() bool {
 			}
 		}
 	}
-	o.lockedOut, o.isFinishable, o.stepCount = (1<<len(o.instances)-1)&^startable, map[startSet]bool{}, 0
+	o.lockedOut, o.isFinishable, o.groupStarts, o.stepCount = (1<<len(o.instances)-1)&^startable, map[startSet]bool{}, nil, 0
 	return o.lockedOut != 0
 }

@@ -132,6 +132,10 @@ func (r *reservations) rebuild(yielded yield, known knownOrders) *reservations {
 
 func (r *reservations) isBinding() bool { return r.sequence != nil }
 
+func (r *reservations) isReordered() bool {
+	return r.reordering != nil || r.survivorOrder != nil || r.restartOrder != nil
+}
+
 // isServingImpossible reports whether the budgets leave out over 1% of the instances.
 func (r *reservations) isServingImpossible() bool {
 	if !r.isBinding() || !r.isShort {

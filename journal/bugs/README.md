@@ -342,3 +342,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A short suspension ended the reserve of a stopped instance](scheduler-101-suspension-ends-stop-reserve.md)
 - [A launch that Lumen itself had killed counted as a failed attempt](test-kill-at-the-end-of-an-execve.md)
 - [Concurrent drills failed tests that had no fault](test-drills-saturate-the-host.md)
+- [The limit of the search for an order kept everything from starting](seed-search-limit-refuses-a-group.md)
+- [A refused instance hid the sibling that had to start first](seed-refusal-hides-a-sibling.md)
