@@ -140,8 +140,15 @@ func (s *State) checkRenamedMachines(next *plan.Plan) error {
 }
 
 // checkRelocatedTakeovers fails if next moves an instance that waits for a predecessor to a placement where it would not (P3).
+// It also applies the check of CheckSuccessor to the indirect relocations, which the entries of earlier versions replay without.
 func (s *State) checkRelocatedTakeovers(next *plan.Plan, willWait map[region.InstanceID]bool) error {
-	for _, relocation := range plan.ListRelocations(s.plan, next) {
+	indirectRelocations := plan.ListIndirectRelocations(s.plan, next)
+	for _, relocation := range indirectRelocations {
+		if err := s.checkVacated(relocation.Origin); err != nil {
+			return err
+		}
+	}
+	for _, relocation := range slices.Concat(plan.ListRelocations(s.plan, next), indirectRelocations) {
 		predecessor, exists := s.findAwaitedPredecessor(relocation.Origin)
 		if !exists || next.IsDeclared(predecessor) || willWait[relocation.Destination] && slices.Contains(listPredecessors(next, relocation.Destination), predecessor) {
 			continue

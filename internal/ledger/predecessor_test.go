@@ -162,3 +162,37 @@ func TestMachineIsRenamedOnlyWithoutProcesses(t *testing.T) {
 		applyManifest(strings.NewReplacer("m1", "m3"), "")
 	}
 }
+
+// P3
+func TestRollbackAcrossAPortChangeAndAMoveNeedsAClosedGrant(t *testing.T) {
+	const machines = regiontest.TwoMachines + "  - {name: m3, address: 127.1.0.3, domain: site}\n"
+	for _, test := range []struct {
+		wasMoved, isMoved bool
+		expectedText      string
+	}{
+		{false, true, "db/0 has an open grant on m3"},
+		{true, false, "db/0 has an open grant on m1"},
+		{false, false, ""},
+	} {
+		l := newRunningLedger(t, machines+"services: [{name: db, machines: [m1, m2], port: 1}]")
+		moveInstance := func(isMoved bool) {
+			if id := regiontest.FindInstance(l.plan, "db/0"); isMoved {
+				l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(id, 2, l.plan.Instances[id].Port) }), "")
+			}
+		}
+		moveInstance(test.wasMoved)
+		earlier := l.plan
+		l.expectActivation(l.stageManifest(machines+"services: [{name: db, machines: [m1, m2], port: 2}]"), "")
+		moveInstance(test.isMoved)
+		l.startInstance("db/0")
+		exit := l.buildReport("db/0", region.PhaseExited)
+		restorePlan := func(expectedText string) {
+			activation := l.stagePlan(func(successor *plan.Successor) { successor.Restore(earlier) })
+			activation.HoldsTakeovers, activation.StopsRemoved = true, true
+			l.expectActivation(activation, expectedText)
+		}
+		restorePlan(test.expectedText)
+		l.applyBatch(Batch{Reports: []Report{exit}})
+		restorePlan("")
+	}
+}
