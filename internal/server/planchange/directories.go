@@ -35,16 +35,27 @@ func checkMovedPortChanges(active, next *plan.Plan) error {
 	hasUser := func(compiled *plan.Plan, row plan.Instance, owner region.InstanceID) bool {
 		return slices.ContainsFunc(compiled.ListLocalInstances(row.Machine, row.Service), func(id region.InstanceID) bool { return compiled.GetDirectoryOwner(id) == owner })
 	}
+	// An instance that was moved to a sibling's machine can take over that one's directory, so the two loops may match different moves.
+	abandoned := map[region.ServiceID]region.InstanceID{} // a move's destination on whose machine a directory loses its user
 	for _, move := range active.Moves {
-		origin, destination := active.Instances[move.Origin], active.Instances[move.Destination]
-		if next.IsDeclared(move.Origin) || !next.Services[origin.Service].MayHaveData() || hasUser(next, destination, active.GetDirectoryOwner(move.Destination)) {
+		destination := active.Instances[move.Destination]
+		losesDirectory := func(id region.InstanceID) bool { return !hasUser(next, destination, active.GetDirectoryOwner(id)) }
+		if !next.IsDeclared(move.Origin) && !next.IsDeclared(move.Destination) && next.Services[destination.Service].MayHaveData() &&
+			slices.ContainsFunc(active.ListLocalInstances(destination.Machine, destination.Service), losesDirectory) {
+			abandoned[destination.Service] = move.Destination
+		}
+	}
+	for _, move := range active.Moves {
+		origin := active.Instances[move.Origin]
+		moved, exists := abandoned[origin.Service]
+		if !exists || next.IsDeclared(move.Origin) {
 			continue
 		}
 		for _, id := range next.ListLocalInstances(origin.Machine, origin.Service) {
 			if !hasUser(active, origin, next.GetDirectoryOwner(id)) {
 				return fmt.Errorf("lumen move has put %s on %s, and %s would replace it without its data; declare its present machine, "+
 					"or first apply a manifest with its former port and --revert-moves, or one without it",
-					active.FormatInstance(move.Destination), active.Machines[destination.Machine].Name, formatLocation(next, id))
+					active.FormatInstance(moved), active.Machines[active.Instances[moved].Machine].Name, formatLocation(next, id))
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func (l *testLeader) expectRefusal(request client.PlanChange, expected string) {
@@ -46,6 +47,31 @@ func TestPortChangeDoesNotUndoAMove(t *testing.T) {
 	for _, fields := range []string{"port: 70, machines: [m1]", "port: 71, machines: [m2]", "port: 71, machines: [m1, m2]", "port: 71, machines: [m1], replace: always"} {
 		if _, err := Prepare(l.Base, &client.PlanChange{Manifest: declareJob(fields), RevertMoves: true}, 1); err != nil {
 			t.Errorf("%s: Prepare() = %v, expected no error", fields, err)
+		}
+	}
+}
+
+// compileRegion adds the machine m3, and the service job with jobFields. It takes pairs of texts to replace.
+func compileRegion(t *testing.T, jobFields string, replacements ...string) *client.CompiledManifest {
+	body := regiontest.TwoMachines + "  - {name: m3, address: 127.1.0.3, domain: site}\nservices: [" + firstServices + ", {name: job, " + jobFields + "}]"
+	return bundleManifest(t, compileBody(t, strings.NewReplacer(replacements...).Replace(body), "first"))
+}
+
+func TestPortChangeDoesNotUndoAMoveToTheMachineOfASibling(t *testing.T) {
+	for presentMachines, moves := range map[string][]client.Move{
+		"[m2, m3]": {{Instance: "job/1", Machine: "m3"}, {Instance: "job/0", Machine: "m2"}},
+		"[m2, m2]": {{Instance: "job/0", Machine: "m2", Port: 60}},
+	} {
+		l := newTestLeader(t)
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]")})
+		for _, move := range moves {
+			l.changePlan(client.PlanChange{Move: &move})
+		}
+		l.expectRefusal(client.PlanChange{Manifest: compileRegion(t, "port: 71, machines: [m1, m2]")}, "m1:71 would replace it without its data")
+		for _, fields := range []string{"port: 70, machines: [m1, m2]", "port: 71, machines: [m2]", "port: 71, machines: " + presentMachines} {
+			if _, err := Prepare(l.Base, &client.PlanChange{Manifest: compileRegion(t, fields)}, 1); err != nil {
+				t.Errorf("%s after %v: Prepare() = %v, expected no error", fields, moves, err)
+			}
 		}
 	}
 }

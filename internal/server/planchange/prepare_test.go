@@ -31,7 +31,11 @@ func newTestLeader(t *testing.T) *testLeader {
 }
 
 func compileFiles(t *testing.T, services, command string) *datadir.PlanFiles {
-	compiled, launches := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: ["+services+"]"), datadir.Launches{}
+	return compileBody(t, regiontest.TwoMachines+"services: ["+services+"]", command)
+}
+
+func compileBody(t *testing.T, body, command string) *datadir.PlanFiles {
+	compiled, launches := regiontest.CompilePlan(t, body), datadir.Launches{}
 	for id := range region.ServiceID(len(compiled.Services)) {
 		launches[id] = manifest.Launch{Command: []string{command}, Probe: manifest.NewProbe(manifest.ProbeDefault)}
 	}
@@ -39,7 +43,11 @@ func compileFiles(t *testing.T, services, command string) *datadir.PlanFiles {
 }
 
 func compileManifest(t *testing.T, services, command string) *client.CompiledManifest {
-	bundle, err := compileFiles(t, services, command).BuildBundle()
+	return bundleManifest(t, compileFiles(t, services, command))
+}
+
+func bundleManifest(t *testing.T, files *datadir.PlanFiles) *client.CompiledManifest {
+	bundle, err := files.BuildBundle()
 	if err != nil {
 		t.Fatal(err)
 	}
