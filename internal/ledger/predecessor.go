@@ -50,7 +50,8 @@ func (s *State) findAwaitedPredecessor(id region.InstanceID) (predecessor region
 
 // listTakeovers pairs each instance that next adds with the removed one whose role it takes: the other
 // port on its machine, or the other placement of a service's only instance. Without such a one, an only
-// instance is paired with itself. With followsDirectories, the rule of Version3, so is each that has the directory of a removed row.
+// instance is paired with itself. With followsDirectories, the rule of Version3, so is each that has the directory of a removed row,
+// and an only instance that may have data and follows several.
 func (s *State) listTakeovers(next *plan.Plan, followsDirectories bool) (takeovers []plan.Move) {
 	takeovers = plan.ListPortChanges(s.plan, next)
 	if followsDirectories {
@@ -66,6 +67,14 @@ func (s *State) listTakeovers(next *plan.Plan, followsDirectories bool) (takeove
 		former, present := s.plan.Services[id].Instances, next.Services[id].Instances
 		if len(present) == 1 && len(former) <= 1 && !slices.Equal(former, present) {
 			takeovers = append(takeovers, plan.Move{Origin: slices.Concat(former, present)[0], Destination: present[0]})
+		} else if followsDirectories && len(present) == 1 && !s.plan.IsDeclared(present[0]) && next.Services[id].MayHaveData() {
+			takeover := plan.Move{Origin: present[0], Destination: present[0]}
+			for _, removed := range former { // CheckTakeovers must see one that the normal scheduler runs
+				if s.instances[removed].Phase == region.PhaseObserved && s.plan.Instances[removed].Machine != next.Instances[present[0]].Machine {
+					takeover.Origin = removed
+				}
+			}
+			takeovers = append(takeovers, takeover)
 		}
 	}
 	return takeovers

@@ -196,3 +196,19 @@ func TestRollbackAcrossAPortChangeAndAMoveNeedsAClosedGrant(t *testing.T) {
 		restorePlan("")
 	}
 }
+
+// P3
+func TestOnlyInstanceWaitsForSeveralFormerOnes(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m1]}]")
+	l.startInstance("db/1")
+	exit := l.buildReport("db/1", region.PhaseExited)
+	l.changeServices("{name: db, machines: [m2]}", false, "--stop-removed")
+	l.changeServices("{name: db, machines: [m2]}", true, "")
+	l.expectWave("db/0", ReasonHeld)
+	l.applyBatch(Batch{Reports: []Report{exit}})
+	l.expectWave("db/0")
+
+	l = newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m1], replace: always}]")
+	l.startInstance("db/1")
+	l.changeServices("{name: db, machines: [m2], replace: always}", false, "")
+}

@@ -346,3 +346,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A refused instance hid the sibling that had to start first](seed-refusal-hides-a-sibling.md)
 - [A rollback across a port change and a move ran an instance twice](plans-106-rollback-across-port-change-and-move.md)
 - [A port change undid a move to a sibling's machine](plans-101-port-change-after-chained-moves.md)
+- [A service that shrank to one new machine started beside its old processes](plans-102-shrink-to-one-new-machine.md)
