@@ -120,26 +120,62 @@ type ReservedAddressError struct {
 // Error describes the first conflict.
 func (e *ReservedAddressError) Error() string { return e.message }
 
-// checkRenamedMachines fails if next gives the address of a removed machine that may have a process to another (P3). They may be
-// one host, whose new agent would not recognize that process, and would start a second one in its data directory.
-func (s *State) checkRenamedMachines(next *plan.Plan) error {
-	newNames := map[netip.Addr]string{}
+// indexNewAddresses returns, by address, the machines that next adds or gives another address.
+func (s *State) indexNewAddresses(next *plan.Plan) map[netip.Addr]region.MachineID {
+	machines := map[netip.Addr]region.MachineID{}
 	for id := range next.Machines {
 		machine := &next.Machines[id]
 		if !machine.IsRemoved && (id >= len(s.plan.Machines) || s.plan.Machines[id].IsRemoved || s.plan.Machines[id].Address != machine.Address) {
-			newNames[machine.Address] = machine.Name
+			machines[machine.Address] = region.MachineID(id)
 		}
 	}
+	return machines
+}
+
+// holdOnRenamedMachines passes each HoldDowntime of a machine that next removes to the machine that gets its address: to the
+// added instances of that service with the same port, or else to those with a new port.
+func (s *State) holdOnRenamedMachines(next *plan.Plan, carried *records) {
+	newMachines := s.indexNewAddresses(next)
+	for id := range s.plan.Machines {
+		former := &s.plan.Machines[id]
+		newMachine, isTaken := newMachines[former.Address]
+		if !isTaken || !next.Machines[id].IsRemoved {
+			continue
+		}
+		for _, origin := range former.Instances {
+			if !s.instances[origin].IsHeldAfterDowntime() || !next.GetService(origin).MayHaveData() {
+				continue
+			}
+			placement := s.plan.Instances[origin]
+			for _, candidate := range next.ListLocalInstances(newMachine, placement.Service) {
+				port := next.Instances[candidate].Port
+				mayBePortChange := !declaresPort(next, newMachine, placement.Service, placement.Port) && !declaresPort(s.plan, placement.Machine, placement.Service, port)
+				if !s.plan.IsDeclared(candidate) && (port == placement.Port || mayBePortChange) {
+					carried.instances[candidate].Hold |= HoldDowntime
+				}
+			}
+		}
+	}
+}
+
+func declaresPort(compiled *plan.Plan, machine region.MachineID, service region.ServiceID, port uint16) bool {
+	return slices.ContainsFunc(compiled.ListLocalInstances(machine, service), func(id region.InstanceID) bool { return compiled.Instances[id].Port == port })
+}
+
+// checkRenamedMachines fails if next gives the address of a removed machine that may have a process to another (P3). They may be
+// one host, whose new agent would not recognize that process, and would start a second one in its data directory.
+func (s *State) checkRenamedMachines(next *plan.Plan) error {
+	newMachines := s.indexNewAddresses(next)
 	refusal := &ReservedAddressError{RemovedMachines: map[netip.Addr]string{}}
 	for id := range region.MachineID(len(s.plan.Machines)) {
 		former := &s.plan.Machines[id]
 		mayRun := func(instance region.InstanceID) bool { // no agent starts the process of a gated instance
 			return !s.IsGated(instance) && (s.machines[id].IsUnaccounted || s.mayHaveProcess(instance))
 		}
-		if name, isTaken := newNames[former.Address]; isTaken && next.Machines[id].IsRemoved && slices.ContainsFunc(s.ListHosted(id), mayRun) {
+		if newMachine, isTaken := newMachines[former.Address]; isTaken && next.Machines[id].IsRemoved && slices.ContainsFunc(s.ListHosted(id), mayRun) {
 			refusal.RemovedMachines[former.Address] = former.Name
 			refusal.message = cmp.Or(refusal.message, fmt.Sprintf("machine %s gets the address %s of removed machine %s, whose instances may still run; "+
-				"stop them first, or, if it is powered off, run lumen fence %[3]s", name, former.Address, former.Name))
+				"stop them first, or, if it is powered off, run lumen fence %[3]s", next.Machines[newMachine].Name, former.Address, former.Name))
 		}
 	}
 	if len(refusal.RemovedMachines) == 0 {
@@ -209,6 +245,9 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 			record.Hold |= HoldPredecessor
 			carried.takeovers = append(carried.takeovers, takeover.Destination)
 		}
+	}
+	if s.HasRules(Version3) && s.downtimeHoldCount > 0 {
+		s.holdOnRenamedMachines(next, carried)
 	}
 }
 

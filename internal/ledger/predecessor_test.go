@@ -212,3 +212,25 @@ func TestOnlyInstanceWaitsForSeveralFormerOnes(t *testing.T) {
 	l.startInstance("db/1")
 	l.changeServices("{name: db, machines: [m2], replace: always}", false, "")
 }
+
+func TestHoldOutlastsTheRenameOfItsMachine(t *testing.T) {
+	const body = regiontest.TwoMachines + "services: [{name: db, machines: [m1, m2], port: 1}]"
+	for _, test := range []struct {
+		replacements  []string
+		expectedHolds string
+	}{
+		{[]string{"m1", "m3"}, "db/0"},
+		{[]string{"m1", "m3", "port: 1", "port: 2"}, "db/0"},
+		{[]string{"m1", "m3", "127.1.0.1", "127.1.0.3"}, ""},
+	} {
+		l := newRunningLedger(t, body)
+		l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+		l.reportPhase("db/1", region.PhaseObserved)
+		l.passTime(2 * DefaultHoldDelay)
+		l.expectHolds("db/0")
+		activation := l.stageManifest(strings.NewReplacer(test.replacements...).Replace(body))
+		activation.HoldsTakeovers = true
+		l.expectActivation(activation, "")
+		l.expectHolds(test.expectedHolds)
+	}
+}

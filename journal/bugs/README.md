@@ -347,3 +347,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A rollback across a port change and a move ran an instance twice](plans-106-rollback-across-port-change-and-move.md)
 - [A port change undid a move to a sibling's machine](plans-101-port-change-after-chained-moves.md)
 - [A service that shrank to one new machine started beside its old processes](plans-102-shrink-to-one-new-machine.md)
+- [The rename of a machine started its retired instance](repair-104-rename-ends-downtime-hold.md)
