@@ -205,13 +205,16 @@ func (s *State) checkRelocatedTakeovers(next *plan.Plan, willWait map[region.Ins
 	return nil
 }
 
-// checkOrphanedReplacements fails if next removes the original of a running replacement, which would then leave
+// checkOrphanedReplacements fails if, from next on, a running replacement of a removed original would be out of
 // discovery and still keep its service from starting (mayRunElsewhere).
 func (s *State) checkOrphanedReplacements(next *plan.Plan, willStop func(region.InstanceID) bool) error {
 	for _, id := range s.ListReplacements() {
 		original, service := id.Original(), next.GetService(id.Original())
-		isOrphaned := next.Instances[original].IsRemoved && !s.plan.Instances[original].IsRemoved
-		if isOrphaned && service.Replace != manifest.ReplaceAlways && len(service.Instances) > 0 && s.hasOpenGrant(id) && !willStop(id) {
+		blocksService := func(compiled *plan.Plan) bool {
+			declared := compiled.GetService(original)
+			return compiled.Instances[original].IsRemoved && declared.Replace != manifest.ReplaceAlways && len(declared.Instances) > 0
+		}
+		if blocksService(next) && !blocksService(s.plan) && s.hasOpenGrant(id) && !willStop(id) {
 			return fmt.Errorf("%s loses its placement while its replacement may run on %s, and no instance of %s would start beside that; pass --stop-removed, or run lumen stop %[3]s first",
 				s.plan.FormatInstance(original), s.plan.Machines[s.GetPlacement(id).Machine].Name, service.Name)
 		}

@@ -55,8 +55,8 @@ func TestD2OnlyInstanceWaitsForFenceOfItsSilentMachine(t *testing.T) {
 	l.expectWave("db/0")
 }
 
-func TestNewPlacementOfAReplacedInstanceNeedsTheStopOfItsReplacement(t *testing.T) {
-	const moved = "{name: db, replace: after_fence, machines: [m2]}"
+// newLedgerWithReplacement returns a ledger in which db on m1 is fenced, and its replacement has a grant on m2.
+func newLedgerWithReplacement(t *testing.T) (testLedger, region.InstanceID) {
 	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, replace: after_fence, machines: [m1]}]")
 	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
 	l.submitControl(ActionFence, "m1")
@@ -65,6 +65,25 @@ func TestNewPlacementOfAReplacedInstanceNeedsTheStopOfItsReplacement(t *testing.
 	l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{{ID: id, Machine: m2}}}})
 	l.raiseGeneration()
 	l.applyBatch(Batch{Replacements: ReplacementCommands{Grants: []region.InstanceID{id}}, Wave: Wave{Generation: l.generation}})
+	return l, id
+}
+
+func TestRedeclaredServiceNeedsTheStopOfItsReplacement(t *testing.T) {
+	const moved = "{name: db, replace: after_fence, machines: [m2]}"
+	for _, intermediate := range []string{"", "{name: db, replace: always, machines: [m2]}"} {
+		l, id := newLedgerWithReplacement(t)
+		l.changeServices(intermediate, false, "")
+		l.changeServices(moved, false, "its replacement may run on m2")
+		l.changeServices(moved, true, "")
+		if !l.GetInstance(id).IsStopping() {
+			t.Errorf("the replacement is %+v, expected a stop order", l.GetInstance(id))
+		}
+	}
+}
+
+func TestNewPlacementOfAReplacedInstanceNeedsTheStopOfItsReplacement(t *testing.T) {
+	const moved = "{name: db, replace: after_fence, machines: [m2]}"
+	l, id := newLedgerWithReplacement(t)
 	l.changeServices(moved, false, "its replacement may run on m2")
 	l.changeServices(moved, true, "")
 	if !l.GetInstance(id).IsStopping() {
