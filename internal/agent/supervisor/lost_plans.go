@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +53,10 @@ func (a *attempt) claimDataDirectory() error {
 		return fmt.Errorf("before lumen recover or under another machine name, port %d had the data directory %s, but the plan gives it %s; move %[3]s away and give %[2]s its name, "+
 			"or move %[2]s away if its data is outdated", a.spec.Port, name, a.paths.directoryName)
 	}
+	if names := a.listUnassignedDirectories(); len(names) > 0 {
+		return fmt.Errorf("the data directory %s is empty, and under another machine name the service has left data in %s; "+
+			"move %[1]s away and give this instance's directory its name, or move the others away if it has none", a.paths.directoryName, strings.Join(names, ", "))
+	}
 	if err := a.prepareDataDirectory(); err != nil {
 		return err
 	}
@@ -66,19 +71,43 @@ func (a *attempt) claimDataDirectory() error {
 	return nil
 }
 
+func (a *attempt) listServiceDirectories() (names []string) {
+	entries, _ := os.ReadDir(a.supervisor.getInstancesDirectory()) // the launch reports the failure
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), strings.ToLower(a.spec.ServiceName)+"-")
+		if hasPrefix && strings.Trim(suffix, "0123456789") == "-" { // PORT-OCCURRENCE
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
+// listUnassignedDirectories returns, for the first launch in an empty directory, those with data that the service used under
+// another machine name and that no row of the plan has. The port may have changed since their last launch.
+func (a *attempt) listUnassignedDirectories() []string {
+	s := a.supervisor
+	if s.readLastLaunch(a.paths.directoryName) != (lastLaunch{}) || s.IsDirectoryUsed(a.paths.directoryName) {
+		return nil
+	}
+	names := slices.DeleteFunc(a.listServiceDirectories(), func(name string) bool {
+		launch := s.readLastLaunch(name)
+		return launch == lastLaunch{} || launch.machineHash == s.hashMachineName() || !s.IsDirectoryUsed(name)
+	})
+	table := s.specs.Load()
+	for id, spec := range table.specs {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == table.getDirectoryName(id, spec) })
+	}
+	return names
+}
+
 // findLostDirectory returns the directory in which the attempt's service and port ran last, if that was in an earlier
 // epoch or under another machine name, and no row of the plan gives it to them. Otherwise it returns "".
 func (a *attempt) findLostDirectory() (directoryName string) {
 	s := a.supervisor
 	var newest lastLaunch
-	entries, _ := os.ReadDir(s.getInstancesDirectory()) // the launch reports the failure
-	for _, entry := range entries {
-		suffix, hasPrefix := strings.CutPrefix(entry.Name(), strings.ToLower(a.spec.ServiceName)+"-")
-		if !hasPrefix || strings.Trim(suffix, "0123456789") != "-" { // PORT-OCCURRENCE
-			continue
-		}
-		if launch := s.readLastLaunch(entry.Name()); launch.port == a.spec.Port && launch.generation > newest.generation {
-			directoryName, newest = entry.Name(), launch
+	for _, name := range a.listServiceDirectories() {
+		if launch := s.readLastLaunch(name); launch.port == a.spec.Port && launch.generation > newest.generation {
+			directoryName, newest = name, launch
 		}
 	}
 	isKnownToPlan := newest.generation.Epoch() >= a.grant.Generation.Epoch() && newest.machineHash == s.hashMachineName()

@@ -57,6 +57,35 @@ func TestRenamedMachineRefusesAnotherDirectory(t *testing.T) {
 	}
 }
 
+func TestRenamedMachineRefusesAnEmptyDirectoryAfterAPortChange(t *testing.T) {
+	for _, test := range []struct {
+		machineName           string
+		hasSibling, isRefused bool
+	}{{"m1-new", false, true}, {"m1-new", true, false}, {"m1", false, false}} {
+		m, grant := newMachineWithLostPlan(t)
+		formerPath := filepath.Join(m.getInstancesDirectory(), "db-5001-0")
+		requireSuccess(t, os.WriteFile(filepath.Join(formerPath, "data", "rows"), nil, fileMode))
+		sibling, present := newShellSpec(readyDaemonScript), newShellSpec(readyDaemonScript)
+		sibling.Port, present.Port = 5001, 5002
+		m.settings.MachineName, m.settings.Specs = test.machineName, map[region.InstanceID]Spec{1: present}
+		if test.hasSibling {
+			m.settings.Specs[0] = sibling
+		}
+		m.reopen()
+		if test.isRefused {
+			m.Launch(grant)
+			waitUntil(t, "the result of the launch", func() bool { return len(m.getPhases(grant)) > 0 })
+			if actual, expected := fmt.Sprint(m.GetDiagnosis(1)), "has left data in db-5001-0"; !strings.Contains(actual, expected) {
+				t.Fatalf("GetDiagnosis() = %s, expected %q", actual, expected)
+			}
+			requireSuccess(t, os.Rename(formerPath, filepath.Join(m.getInstancesDirectory(), "db-5002-0")))
+			grant.Generation++
+		}
+		m.Launch(grant)
+		m.waitForLastPhase(grant, region.PhaseRunning)
+	}
+}
+
 func TestRenamedDirectoryBlocksNoLaunch(t *testing.T) {
 	m, grant := newMachineWithLostPlan(t)
 	path := filepath.Join(m.getInstancesDirectory(), "db-5001-0")
