@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -41,6 +42,12 @@ func (m *UncertainMove) IsUncertain(directoryName string) bool {
 func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 	active, p := s.active, s.next
 	lacksOrphans := len(s.movesToNewRows) > 0 && active.lacksOrphanDirectories()
+	isFormerAddress := map[netip.Addr]bool{} // a machine with it may be a renamed one, whose directories the plan records under the former name
+	for id := range p.Machines {
+		if machine := &p.Machines[id]; machine.IsRemoved {
+			isFormerAddress[machine.Address] = true
+		}
+	}
 	for index, move := range slices.Concat(s.movesToNewRows, s.movesToFormerRows) {
 		placement := p.getRowPlacement(move.Destination)
 		if !p.Services[placement.Service].MayHaveData() || placement.Machine == active.Instances[move.Origin].Machine {
@@ -48,7 +55,7 @@ func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 		}
 		uncertain, isNewRow := UncertainMove{Move: move, DirectoryName: p.formatRowDirectory(move.Destination)}, index < len(s.movesToNewRows)
 		if isNewRow {
-			p.addUncertainNames(&uncertain, lacksOrphans)
+			p.addUncertainNames(&uncertain, lacksOrphans || isFormerAddress[p.Machines[placement.Machine].Address])
 		}
 		for _, row := range active.ListHostedInstances(placement.Machine) {
 			isFormerRow := isNewRow && active.findPresentRow(row) == move.Origin || !isNewRow && row == move.Destination
@@ -64,9 +71,9 @@ func (s *Successor) ListUncertainMoves() (moves []UncertainMove) {
 }
 
 // addUncertainNames takes a move to a new row.
-func (p *Plan) addUncertainNames(move *UncertainMove, lacksOrphans bool) {
+func (p *Plan) addUncertainNames(move *UncertainMove, mayLackRecords bool) {
 	placement, isNewDirectory := p.getRowPlacement(move.Destination), p.GetDirectoryOwner(move.Destination) == move.Destination
-	mayBeUsed := lacksOrphans && isNewDirectory
+	mayBeUsed := mayLackRecords && isNewDirectory
 	declaredNames := column.Map(p.ListLocalInstances(placement.Machine, placement.Service), p.formatRowDirectory)
 	for _, directory := range p.listMachineDirectories(placement.Service, placement.Machine) {
 		name := p.formatDirectory(directory)

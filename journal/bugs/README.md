@@ -349,3 +349,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A service that shrank to one new machine started beside its old processes](plans-102-shrink-to-one-new-machine.md)
 - [The rename of a machine started its retired instance](repair-104-rename-ends-downtime-hold.md)
 - [A service that was declared again waited for its unlisted replacement](plans-103-redeclared-service-waits-for-replacement.md)
+- [A renamed machine gave an instance an empty directory, or a sibling's](repair-105-renamed-machine-gives-wrong-directory.md)

@@ -101,6 +101,22 @@ func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
 	}
 }
 
+func TestMoveToARenamedMachineNeedsAnUnusedDirectory(t *testing.T) {
+	for address, expected := range map[string]string{"127.1.0.3": "there is data in job-70-0", "127.1.0.4": "<nil>"} {
+		l := newTestLeader(t)
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3, m2]")})
+		l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m1"}})
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]", "m3", "m4", "127.1.0.3", address)})
+		change, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/1", Machine: "m4"}}, 1)
+		if err == nil {
+			err = change.CheckUncertainMoves(func(region.MachineID, []string) ([]string, error) { return []string{"job-70-0"}, nil })
+		}
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("address %s: CheckUncertainMoves() = %v, expected %q", address, err, expected)
+		}
+	}
+}
+
 func TestEvacuationLeavesInstancesThatAreHeldAfterDowntime(t *testing.T) {
 	l := newTestLeader(t)
 	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionHandover, IsForced: true}}})
