@@ -211,8 +211,16 @@ func TestRollbackAcrossAPortChangeAndAMoveNeedsAClosedGrant(t *testing.T) {
 			l.expectActivation(activation, expectedText)
 		}
 		restorePlan(test.expectedText)
+		if test.expectedText != "" {
+			l.submitControl(ActionStop, "db/0")
+		}
 		l.applyBatch(Batch{Reports: []Report{exit}})
+		later := l.plan
 		restorePlan("")
+		l.expectStopHolds("") // a move ends the stop that it requires
+		earlier = later
+		restorePlan("")
+		l.expectStopHolds("")
 	}
 }
 

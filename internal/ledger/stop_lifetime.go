@@ -194,7 +194,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 	for _, id := range reused {
 		hasNoOrder[id] = true
 	}
-	for _, relocation := range plan.ListRelocations(s.plan, next) {
+	for _, relocation := range slices.Concat(plan.ListRelocations(s.plan, next), plan.ListIndirectRelocations(s.plan, next)) {
 		hasNoOrder[relocation.Origin], hasNoOrder[relocation.Destination], isMoved[relocation.Destination] = true, true, true
 		carried.instances[relocation.Origin].Hold &^= HoldGrants
 	}

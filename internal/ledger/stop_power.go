@@ -31,7 +31,7 @@ func (s *State) recordPowerAtStop(id region.InstanceID) {
 	}
 }
 
-// trimStopReserves clears HadPowerAtStop, lowest priority and dependents first, until the budgets hold those instances beside what runs.
+// trimStopReserves clears HadPowerAtStop, silent machines, lowest priority and dependents first, until the budgets hold those instances beside what runs.
 // A stop then sheds load whether it precedes the lowering of a budget or follows it.
 func (s *State) trimStopReserves() {
 	if !slices.Contains(s.stopRecords.hadPower, true) {
@@ -41,14 +41,18 @@ func (s *State) trimStopReserves() {
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
 		return s.plan.Services[a].EffectivePriority - s.plan.Services[b].EffectivePriority
 	})
-	for _, serviceID := range slices.Backward(services) {
-		service := &s.plan.Services[serviceID]
-		for _, id := range service.Instances {
-			path := s.plan.GetDomainPath(s.plan.Instances[id].Machine)
-			if s.HadPowerAtStop(id) && slices.ContainsFunc(path, func(domain region.DomainID) bool { return headrooms[domain] < 0 }) {
-				s.setHadPower(id, false)
-				for _, domain := range path {
-					headrooms[domain] += service.GetSteadyWatts()
+	isExceeded := func(domain region.DomainID) bool { return headrooms[domain] < 0 }
+	for _, isConfirmed := range []bool{false, true} { // the scheduler may have given away the reserves of a silent machine
+		for _, serviceID := range slices.Backward(services) {
+			service := &s.plan.Services[serviceID]
+			for _, id := range service.Instances {
+				machine := s.plan.Instances[id].Machine
+				path := s.plan.GetDomainPath(machine)
+				if s.HadPowerAtStop(id) && s.machines[machine].Status.IsConfirmed() == isConfirmed && slices.ContainsFunc(path, isExceeded) {
+					s.setHadPower(id, false)
+					for _, domain := range path {
+						headrooms[domain] += service.GetSteadyWatts()
+					}
 				}
 			}
 		}

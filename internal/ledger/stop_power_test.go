@@ -55,3 +55,15 @@ func (l testLedger) expectStopReserveDownTo(minBudgetWatts region.Milliwatts) {
 		}
 	}
 }
+
+func TestStopReserveOnALostMachineEndsBeforeOthers(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+`services:
+  - {name: api, priority: 0, machines: [m1], start_watts: 50, run_watts: 50}
+  - {name: db, machines: [m2], start_watts: 100, run_watts: 100}`)
+	l.startInstance("api/0")
+	l.startInstance("db/0")
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m1}})
+	l.submitControl(ActionStop, "api")
+	l.submitControl(ActionFence, "m1")
+	l.expectStopReserveDownTo(100)
+}

@@ -350,3 +350,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The rename of a machine started its retired instance](repair-104-rename-ends-downtime-hold.md)
 - [A service that was declared again waited for its unlisted replacement](plans-103-redeclared-service-waits-for-replacement.md)
 - [A renamed machine gave an instance an empty directory, or a sibling's](repair-105-renamed-machine-gives-wrong-directory.md)
+- [A command ran without its dependency after the slow end of its execve](agent-112-end-of-execve-outlasts-dependency.md)
+- [An agent's crash at the end of an execve used an attempt](agent-113-adopted-execve-uses-an-attempt.md)
+- [A reserve on a fenced machine ended that of another stopped instance](scheduler-114-reserve-on-fenced-machine-ends-another.md)
+- [A rollback did not end the stop that it required](plans-110-rollback-across-port-change-keeps-stop.md)

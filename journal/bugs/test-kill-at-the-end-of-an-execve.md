@@ -3,5 +3,5 @@
 - **Found by:** `TestB1DependencyRestartsAlthoughItsDependentsHoldItsPower`, on a saturated host with paused agents: 3 of 288 runs.
 - **Symptom:** A daemon exited before it had run, and used up its `max_attempts: 1`.
 - **Cause:** The agent, the watchdog and the state holder kill a child whose permit ends during its `execve`. Past its point of no return, the call completes all the same, and the child dies after it. The agent took that for a launch and an exit.
-- **Fix:** The grant is returned if the agent has sent that signal, or if a permit has expired and SIGKILL is pending at the end of the launch. Any processes of the grant are ended first. The command of a oneshot or an `external` instance may have had an effect by then, so there the attempt still fails.
-- **Test:** `TestDaemonKilledAtTheEndOfItsExecIsReturned`.
+- **Fix:** The grant is returned if the agent has sent that signal, or if a permit has expired and SIGKILL is pending at the end of the launch. Any processes of the grant are ended first.
+- **Test:** `TestDaemonKilledAtTheEndOfItsExecIsReturned`; script agent/111.

@@ -157,6 +157,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		a.tree.main.sendSignal(unix.SIGKILL)
 		a.hasNotRun = true
 	case a.spec.Type == manifest.TypeDaemon:
+		a.hasNotRun = r.IsLaunchPending && hasSignalInMask(r.PID, "ShdPnd", unix.SIGKILL) // as in wasKilledInExec
 		r.IsLaunchPending = false
 	case a.spec.Type == manifest.TypeExternal && r.Phase != region.PhaseStarting && !isWrapper(r.PID): // the daemonized service
 		a.tree.release()

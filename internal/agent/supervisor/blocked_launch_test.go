@@ -235,3 +235,40 @@ func TestDaemonKilledAtTheEndOfItsExecIsReturned(t *testing.T) {
 	m.Launch(firstGrant)
 	m.expectPhases(region.PhaseReturned)
 }
+
+// P1. A copy of the child's control socket stands for an execve that waits for the disk after its point of no return.
+func TestLaunchBlockedAtTheEndOfItsExecIsReturned(t *testing.T) {
+	t.Parallel()
+	for _, serviceType := range launchedTypes {
+		t.Run(fmt.Sprint(serviceType), func(t *testing.T) {
+			t.Parallel()
+			spec := newShellSpec("")
+			program, lease := createLeasedProgram(t, "exec sleep 600")
+			spec.Type, spec.Command = serviceType, []string{program}
+			m := newTestMachine(t, spec)
+			var childPID atomic.Int64
+			m.settings.IsLaunchBlocked = func(region.Grant) bool { return childPID.Load() != 0 && !isBeforeExec(int(childPID.Load())) }
+			m.reopen()
+			m.Launch(firstGrant)
+			waitUntil(t, "the execve", func() bool { return isExecWaiting(lease) })
+			marked, _ := scanMarkers()
+			pids := slices.DeleteFunc(marked[m.buildMarker(firstGrant)], func(pid int) bool { return !mayBeInExec(pid) })
+			if len(pids) == 0 {
+				t.Skip("a permit has expired")
+			}
+			pidfd, err := unix.PidfdOpen(pids[0], 0)
+			control := -1
+			if err == nil {
+				defer unix.Close(pidfd)
+				control, err = unix.PidfdGetfd(pidfd, controlDescriptor, 0)
+			}
+			if err != nil {
+				t.Skipf("cannot copy the control socket: %v", err)
+			}
+			defer unix.Close(control)
+			childPID.Store(int64(pids[0]))
+			requireSuccess(t, lease.Close())
+			m.expectPhases(region.PhaseReturned)
+		})
+	}
+}

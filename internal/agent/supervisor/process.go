@@ -18,8 +18,8 @@ type process struct {
 	pidfd  *os.File
 	raw    syscall.RawConn
 	exited chan struct{} // closed once the process has exited or the handle is closed
-	// wasExecCanceled means that its parent sent SIGKILL to end its execve, which may have completed first.
-	wasExecCanceled bool
+	// execError, if set, is why its parent sent SIGKILL to end its execve, which may have completed first.
+	execError error
 }
 
 // exitPollInterval applies only if the runtime's poller refuses a pidfd.

@@ -97,16 +97,18 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		}
 		isPermitted = false
 	}
-	if err == nil || isPermitted && hasChildExecuted(child.pid) {
+	isHeld := err != nil && isPermitted && c.checkPreconditions != nil && holdExec(child, control)
+	if err == nil || isPermitted && !isHeld && hasChildExecuted(child.pid) {
 		return child, nil
 	}
 	child.sendSignal(unix.SIGKILL)
-	if isPermitted { // the execve may complete first
+	// The execve may complete first. Only a wrapper can rule that out, since no other fork of it can hold the socket open.
+	if isPermitted && (!isHeld || !c.keepsSession) {
 		exitContext, cancel := context.WithTimeout(context.Background(), permitDuration)
 		defer cancel()
 		waitForExits(exitContext, []*process{child})
 		if hasChildExecuted(child.pid) {
-			child.wasExecCanceled = true
+			child.execError = err
 			return child, nil
 		}
 	}
@@ -114,6 +116,32 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 	_ = t.release(child.pid)
 	child.close()
 	return nil, err
+}
+
+// holdExec stops a child whose execve has not returned, and reports whether it did. That call counts as completed
+// from its point of no return, and may wait for the disk afterwards. Only its return closes the child's end of control.
+func holdExec(child *process, control *os.File) bool {
+	isOpen := func() bool {
+		descriptors := []unix.PollFd{{Events: unix.POLLRDHUP}}
+		if raw, err := control.SyscallConn(); err == nil {
+			_ = raw.Control(func(socket uintptr) { // cannot fail on an open descriptor
+				descriptors[0].Fd = int32(socket)
+				for _, err := unix.Poll(descriptors, 0); errors.Is(err, unix.EINTR); {
+					_, err = unix.Poll(descriptors, 0)
+				}
+			})
+		}
+		return descriptors[0].Revents == 0
+	}
+	if !isOpen() {
+		return false
+	}
+	child.sendSignal(unix.SIGSTOP)
+	if isOpen() {
+		return true
+	}
+	child.sendSignal(unix.SIGCONT)
+	return false
 }
 
 // hasExecuted reports whether a process or zombie has completed an execve since its fork.
@@ -132,7 +160,10 @@ func hasChildExecuted(pid int) bool {
 // wasKilledInExec reports whether the launch's own guards have killed a child that start has just returned. A SIGKILL
 // does not end an execve that is past its point of no return, so such a child counts as executed, and then dies.
 func wasKilledInExec(child *process, firstExpiry clock.Instant) bool {
-	return child.wasExecCanceled || clock.Now() >= firstExpiry && hasSignalInMask(child.pid, "ShdPnd", unix.SIGKILL)
+	if child.execError != nil {
+		return !errors.Is(child.execError, errLaunchTimeout)
+	}
+	return clock.Now() >= firstExpiry && hasSignalInMask(child.pid, "ShdPnd", unix.SIGKILL)
 }
 
 // forkChild returns the child, and the socket on which it waits for its first permit.

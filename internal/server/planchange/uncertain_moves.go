@@ -41,7 +41,8 @@ func (c *Change) CheckUncertainMoves(query DirectoryQuery) error {
 		return nil
 	}
 	return Refuse("the plan does not record whose data may be at the destination of %s: %s; under instances/instances of that agent, "+
-		"make sure that the directory which the instance gets has its own data or none, and then pass --directories-checked",
+		"make sure that the directory which the instance gets has its own data or none, and then pass --directories-checked; "+
+		"on a renamed machine, also move away the service's directories that belong to no instance",
 		terminal.FormatQuantity(len(problems), "instance"), strings.Join(problems[:min(len(problems), maxListedItems)], "; "))
 }
 
