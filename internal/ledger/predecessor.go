@@ -133,7 +133,7 @@ func (s *State) indexNewAddresses(next *plan.Plan) map[netip.Addr]region.Machine
 }
 
 // holdOnRenamedMachines passes each HoldDowntime of a machine that next removes to the machine that gets its address: to the
-// added instances of that service with the same port, or else to those with a new port.
+// added instances of that service with the same port, by occurrence if their count is unchanged, or else to those with a new port.
 func (s *State) holdOnRenamedMachines(next *plan.Plan, carried *records) {
 	newMachines := s.indexNewAddresses(next)
 	for id := range s.plan.Machines {
@@ -147,10 +147,13 @@ func (s *State) holdOnRenamedMachines(next *plan.Plan, carried *records) {
 				continue
 			}
 			placement := s.plan.Instances[origin]
+			origins := listInstancesAtPort(s.plan, placement.Machine, placement.Service, placement.Port)
+			heirs := listInstancesAtPort(next, newMachine, placement.Service, placement.Port)
 			for _, candidate := range next.ListLocalInstances(newMachine, placement.Service) {
 				port := next.Instances[candidate].Port
-				mayBePortChange := !declaresPort(next, newMachine, placement.Service, placement.Port) && !declaresPort(s.plan, placement.Machine, placement.Service, port)
-				if !s.plan.IsDeclared(candidate) && (port == placement.Port || mayBePortChange) {
+				mayBePortChange := len(heirs) == 0 && len(listInstancesAtPort(s.plan, placement.Machine, placement.Service, port)) == 0
+				mayBeHeir := port == placement.Port && (len(heirs) != len(origins) || slices.Index(heirs, candidate) == slices.Index(origins, origin))
+				if !s.plan.IsDeclared(candidate) && (mayBeHeir || mayBePortChange) {
 					carried.instances[candidate].Hold |= HoldDowntime
 				}
 			}
@@ -158,8 +161,9 @@ func (s *State) holdOnRenamedMachines(next *plan.Plan, carried *records) {
 	}
 }
 
-func declaresPort(compiled *plan.Plan, machine region.MachineID, service region.ServiceID, port uint16) bool {
-	return slices.ContainsFunc(compiled.ListLocalInstances(machine, service), func(id region.InstanceID) bool { return compiled.Instances[id].Port == port })
+// listInstancesAtPort returns declared instances in the order of their rows, which is that of their directories' numbers.
+func listInstancesAtPort(compiled *plan.Plan, machine region.MachineID, service region.ServiceID, port uint16) []region.InstanceID {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(compiled.ListLocalInstances(machine, service))), func(id region.InstanceID) bool { return compiled.Instances[id].Port != port })
 }
 
 // checkRenamedMachines fails if next gives the address of a removed machine that may have a process to another (P3). They may be

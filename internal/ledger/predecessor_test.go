@@ -261,3 +261,17 @@ func TestHoldOutlastsTheRenameOfItsMachine(t *testing.T) {
 		l.expectHolds(test.expectedHolds)
 	}
 }
+
+func TestRenameOfAMachineHoldsNoSibling(t *testing.T) {
+	const body = regiontest.TwoMachines + "services: [{name: db, machines: [m1, m1], probe: {exec: [check, $LUMEN_INDEX]}}]"
+	l := newRunningLedger(t, body)
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+	l.reportPhase("db/0", region.PhaseObserved)
+	l.passTime(2 * DefaultHoldDelay)
+	l.expectHolds("db/1")
+	l.reportPhase("db/0", region.PhaseExited)
+	activation := l.stageManifest(strings.ReplaceAll(body, "m1", "m3"))
+	activation.HoldsTakeovers = true
+	l.expectActivation(activation, "")
+	l.expectHolds("db/1")
+}

@@ -74,8 +74,6 @@ type ImportedMachine struct {
 type Placement struct {
 	Machine string
 	Port    uint16
-	// IsFormer means that it comes from an earlier plan, and that no pod runs there.
-	IsFormer bool
 	// CallerPorts are those that its caller passes to lumen wait.
 	CallerPorts  HostPorts
 	PortMappings PortMappings

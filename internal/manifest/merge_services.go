@@ -141,7 +141,7 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 		return
 	}
 	isSupervised := !hasCommand && (declaredType.IsKeyword(serviceTypeNames[TypeGated]) || declaredType.IsKeyword(serviceTypeNames[TypeExternal]))
-	if isSupervised && m.hasPodAtInstance(service, merged.imported) {
+	if isSupervised && m.mayHavePodAtInstance(service, merged.imported) {
 		return
 	}
 	service.Replace, merged.isSeparate = ReplaceNever, true
@@ -161,20 +161,16 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 	}
 }
 
-// hasPodAtInstance reports whether a pod of imported has the machine of an instance of service, and its port if it has one.
-func (m *merger) hasPodAtInstance(service *Service, imported *ImportedService) bool {
-	ports := map[string][]uint16{}
+// mayHavePodAtInstance is false only if imported has pods, and none is on the machine of an instance of service. In doubt the entry
+// keeps their probe, since a wrong probe only delays it, and a missing one would list a pod that does not serve.
+func (m *merger) mayHavePodAtInstance(service *Service, imported *ImportedService) bool {
+	hasInstance := map[string]bool{}
 	for _, instance := range service.Instances {
 		if int(instance.Machine) < len(m.manifest.Machines) {
-			name := strings.ToLower(m.manifest.Machines[instance.Machine].Name)
-			ports[name] = append(ports[name], instance.Port)
+			hasInstance[strings.ToLower(m.manifest.Machines[instance.Machine].Name)] = true
 		}
 	}
-	return slices.ContainsFunc(imported.Placements, func(pod Placement) bool {
-		return !pod.IsFormer && slices.ContainsFunc(ports[strings.ToLower(pod.Machine)], func(port uint16) bool {
-			return port == 0 || port == pod.Port || pod.CallerPorts != "" && pod.CallerPorts.FitsPort(port)
-		})
-	})
+	return len(imported.Placements) == 0 || slices.ContainsFunc(imported.Placements, func(pod Placement) bool { return hasInstance[strings.ToLower(pod.Machine)] })
 }
 
 func overrideLaunch(launch Launch, record input.Record) Launch {

@@ -51,8 +51,12 @@ func mapProbePorts(service *Service, merged *mergedService) {
 		return
 	}
 	declaredPort := parsePort(merged.entry.Get("port"), 0)
+	if len(service.Instances) > 0 { // those of the base file
+		declaredPort = service.Instances[0].Port
+	}
+	hasSeveralPorts := slices.ContainsFunc(service.Instances, func(instance Instance) bool { return instance.Port != declaredPort })
 	setContainerPort := func(probe *Probe) {
-		if probe.Port != 0 || !probe.UsesPort() {
+		if probe.Port != 0 || !probe.UsesPort() || hasSeveralPorts {
 			return
 		}
 		probe.Port = selectMappedPort(placements, func(pod Placement) (from, to uint16) {

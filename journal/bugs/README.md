@@ -354,3 +354,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent's crash at the end of an execve used an attempt](agent-113-adopted-execve-uses-an-attempt.md)
 - [A reserve on a fenced machine ended that of another stopped instance](scheduler-114-reserve-on-fenced-machine-ends-another.md)
 - [A rollback did not end the stop that it required](plans-110-rollback-across-port-change-keeps-stop.md)
+- [A static pod without a host port lost its probe](connectors-110-static-pod-loses-its-probe.md)
+- [An entry of the base file lost the probe of its own pod](connectors-111-override-loses-its-probe.md)
+- [A static pod whose port change was set aside got a TCP probe](connectors-112-set-aside-pod-loses-its-probe.md)
+- [A probe of the base file got the container port of another mapping](connectors-113-probe-of-another-mapping.md)
+- [A rename passed a hold to the siblings without a port](repair-112-renamed-machine-holds-healthy-sibling.md)

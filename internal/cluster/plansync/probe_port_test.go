@@ -15,9 +15,9 @@ func TestProbeHasThePortOfTheProbedAddress(t *testing.T) {
 	)
 	for name, test := range map[string]struct{ kind, ports, keys, expected string }{
 		"static":                        {"Node", mapped, "", "http 8001"},
-		"static with another host port": {"Node", `[{"containerPort": 8080}, {"containerPort": 9090, "hostPort": 9001}]`, "", "tcp 9001"},
-		"static on a loopback address":  {"Node", `[{"containerPort": 8080, "hostPort": 8001, "hostIP": "127.0.0.1"}]`, "", " 0"},
-		"static with a UDP host port":   {"Node", `[{"containerPort": 8080, "hostPort": 8001, "protocol": "UDP"}]`, "", " 0"},
+		"static with another host port": {"Node", `[{"containerPort": 8080}, {"containerPort": 9090, "hostPort": 9001}]`, "", "http 8080"},
+		"static on a loopback address":  {"Node", `[{"containerPort": 8080, "hostPort": 8001, "hostIP": "127.0.0.1"}]`, "", "http 8080"},
+		"static with a UDP host port":   {"Node", `[{"containerPort": 8080, "hostPort": 8001, "protocol": "UDP"}]`, "", "http 8080"},
 		"static with a base probe":      {"Node", mapped, "probe: {tcp: true}", "tcp 0"},
 		"external in the base file":     {"ReplicaSet", mapped, "type: external", "http 8001"},
 		"gated":                         {"ReplicaSet", mapped, "", "http 8080"},
@@ -49,4 +49,12 @@ func TestBaseProbeKeepsTheContainerPortWhileThePodIsPending(t *testing.T) {
 	r.PutItem(buildServingPod("ReplicaSet", "store", "", ports))
 	probe := r.buildService("store").Launch.Probe
 	inputtest.CheckEqual(t, []uint16{8080, 8080}, []uint16{probe.Port, probe.Revisions["r1"].Port})
+}
+
+func TestBaseProbeGetsTheContainerPortOfItsInstance(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.base += "instances_file: " + inputtest.WriteFile(t, t.TempDir(), "instances.csv", "service,machine,port\nstore,n1,8001\n") +
+		"\nservices: [{name: store, probe: {http: /up}}]"
+	r.PutItem(buildServingPod("ReplicaSet", "store", "n1", `[{"containerPort": 9090, "hostPort": 9001}, {"containerPort": 8080, "hostPort": 8001}]`))
+	inputtest.CheckEqual(t, uint16(8080), r.buildService("store").Launch.Probe.Port)
 }

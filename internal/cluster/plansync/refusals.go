@@ -70,18 +70,18 @@ func (r *restrictions) restrictImport(imported *manifest.Import) {
 
 // keepFormerPlacements gives service its type and instances of Import.Previous, or no instance if that lacks it.
 func keepFormerPlacements(imported *manifest.Import, service *manifest.ImportedService) {
-	imported.SetAsidef(service.Position, "%s keeps its former type and instances, if any, because a former pod still has a grant; reboot or fence that pod's machine, or give the new pod another name", service.Name)
 	former := cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{Policy: service.Policy})
 	hasLostPort := func(instance manifest.Instance) bool {
 		return instance.Port != 0 && !slices.ContainsFunc(service.Placements, func(pod manifest.Placement) bool { return pod.Port == instance.Port })
 	}
-	if slices.ContainsFunc(former.Instances, hasLostPort) { // the new pod would pass its probe, and be listed with the former port
-		service.Launch.Probe = manifest.NewProbe(manifest.ProbeDefault)
+	if service.Launch.Probe.Kind != manifest.ProbeDefault && slices.ContainsFunc(former.Instances, hasLostPort) {
+		return // the new probe would list the pod with the former port, and Previous lacks the former probe
 	}
+	imported.SetAsidef(service.Position, "%s keeps its former type and instances, if any, because a former pod still has a grant; reboot or fence that pod's machine, or give the new pod another name", service.Name)
 	if former.Type.HasOtherSupervisor() {
 		service.Type, service.Replace = former.Type, former.Replace
 	}
 	service.Placements = column.Map(former.Instances, func(instance manifest.Instance) manifest.Placement {
-		return manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port, IsFormer: true}
+		return manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port}
 	})
 }

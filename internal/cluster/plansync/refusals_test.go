@@ -67,7 +67,6 @@ func TestRefusedChangeOfAStaticPodIsSetAside(t *testing.T) {
 		expectedProbe manifest.ProbeKind
 	}{
 		"move":                    {"Node", "n2", 8080, false, manifest.ProbeHTTP},
-		"port change":             {"Node", "n1", 8081, false, manifest.ProbeDefault},
 		"DaemonSet":               {"DaemonSet", "n1", 8080, false, manifest.ProbeHTTP},
 		"move after removal":      {"Node", "n2", 8080, true, ""},
 		"DaemonSet after removal": {"DaemonSet", "n1", 8080, true, ""},
@@ -105,4 +104,15 @@ func TestRefusedChangeOfTheBaseFileStillFails(t *testing.T) {
 	if _, _, err := r.syncWithLedger(state); err == nil || !strings.Contains(err.Error(), "store/0 has a new placement") {
 		t.Errorf("error = %v, expected the refusal of the move of store/0", err)
 	}
+}
+
+// BR6: only the active plan has the probe of the former port.
+func TestRefusedPortChangeOfAStaticPodFails(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildServingPod("Node", "proxy", "n1", `[{"containerPort": 8080, "hostPort": 8080}]`))
+	state := r.grantInstance("proxy/0")
+	r.expectPlan("")
+	r.PutItem(buildServingPod("Node", "proxy", "n1", `[{"containerPort": 8080, "hostPort": 8081}]`))
+	_, _, err := r.syncWithLedger(state)
+	inputtest.CheckEqual(t, true, err != nil && strings.HasPrefix(err.Error(), "proxy/0 "))
 }

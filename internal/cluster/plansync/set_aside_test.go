@@ -89,15 +89,12 @@ func (r *testRegion) buildService(name string) manifest.Service {
 
 // LM1, SY5
 func TestWorkloadDoesNotChangeABaseServiceWithItsName(t *testing.T) {
-	const dependent = "\n- {name: web, depends_on: [store]}"
 	instancesPath := inputtest.WriteFile(t, t.TempDir(), "instances.csv", "service,machine\nstore,n1\n")
 	for name, test := range map[string]struct{ node, base string }{
-		"daemon":            {"n1", "services: [{name: store, command: [serve], machines: [n1]}]"},
-		"oneshot":           {"n2", "services: [{name: store, type: oneshot, command: [serve], machines: [n1]}]"},
-		"instances_file":    {"n2", "instances_file: " + instancesPath + "\nservices: [{name: store, command: [serve]}]"},
-		"unit":              {"n2", "services: [{name: store, type: gated, machines: [n1]}]"},
-		"unit beside a pod": {"n1", "services: [{name: store, type: gated, machines: [n1], port: 9000}]"},
-		"pending pod":       {"", "services:\n- {name: store, type: gated, machines: [n1]}" + dependent},
+		"daemon":         {"n1", "services: [{name: store, command: [serve], machines: [n1]}]"},
+		"oneshot":        {"n2", "services: [{name: store, type: oneshot, command: [serve], machines: [n1]}]"},
+		"instances_file": {"n2", "instances_file: " + instancesPath + "\nservices: [{name: store, command: [serve]}]"},
+		"unit":           {"n2", "services: [{name: store, type: gated, machines: [n1]}]"},
 		"service_defaults": {"n2", "service_defaults: {supervisor: db, replace: always, probe: {http: /, port: 80}}\n" +
 			"services: [{name: store, type: gated, machines: [n1]}]"},
 	} {
@@ -114,9 +111,9 @@ func TestWorkloadDoesNotChangeABaseServiceWithItsName(t *testing.T) {
 }
 
 func TestGatedEntryOnTheMachinesOfItsPodsKeepsTheirProbe(t *testing.T) {
-	for _, keys := range []string{"", ", port: 8080"} {
-		r := newShopRegion(t, "services: [{name: store, type: gated, machines: [n1, n2]"+keys+"}]")
-		r.PutItem(buildServingPod("ReplicaSet", "store", "n2", `[{"containerPort": 8080, "hostPort": 8080}]`))
+	for keys, node := range map[string]string{"": "n2", ", port: 8080": "n2", ", port: 9000": "n2", ", priority: 1": ""} { // the last pod is pending
+		r := newShopRegion(t, "services: [{name: store, type: gated, machines: [n1, n2]"+keys+"}, {name: web, depends_on: [store]}]")
+		r.PutItem(buildServingPod("ReplicaSet", "store", node, `[{"containerPort": 8080, "hostPort": 8080}]`))
 		inputtest.CheckEqual(t, "/ready", r.buildService("store").Launch.Probe.Target)
 	}
 }

@@ -134,8 +134,11 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	replace, claims := chooseReplacePolicy(object, controller.Kind)
 	isStatic, portMappings := controller.Kind == string(KindNode), listPortMappings(object)
 	findProbedPort := func(containerPort uint16) uint16 { return containerPort }
-	if isStatic && !object.Spec.HostNetwork { // it does not call lumen wait, so the agent knows only the machine's address
-		findProbedPort = portMappings.FindHostPort
+	if isStatic && findCalledService(object) == "" { // the agent knows only the machine's address
+		// Without a probe, a pod that has no such host port would count as ready.
+		findProbedPort = func(containerPort uint16) uint16 {
+			return cmp.Or(portMappings.FindHostPort(containerPort), containerPort)
+		}
 	}
 	converted := pod{
 		template: unique.Make(podTemplate{

@@ -68,7 +68,7 @@ func (p podProbe) buildProbe() manifest.Probe {
 }
 
 // translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first TCP port.
-// findProbedPort returns the port at which an agent reaches containerPort, or 0.
+// findProbedPort returns the port at which an agent probes containerPort.
 func translateProbe(object *Object, findProbedPort func(containerPort uint16) uint16) (probe podProbe) {
 	containers := object.Spec.Containers
 	var unreachablePorts []uint16
@@ -86,14 +86,9 @@ func translateProbe(object *Object, findProbedPort func(containerPort uint16) ui
 			probe.loss, unreachablePorts = "its readiness probe names another host than the pod's address", append(unreachablePorts, c.resolvePort(action.Port))
 			continue
 		}
-		port := findProbedPort(c.resolvePort(action.Port))
-		if port == 0 {
-			probe.loss = "it is a static pod, and the port of its readiness probe has no host port"
-			continue
-		}
 		probe.hasOthers = probe.loss != "" || slices.ContainsFunc(containers[index+1:], func(other container) bool { return other.ReadinessProbe != nil })
 		probe.loss = ""
-		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, port, min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
+		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, findProbedPort(c.resolvePort(action.Port)), min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
 		switch {
 		case action == declared.GRPC:
 			probe.kind, probe.target = manifest.ProbeGRPC, action.Service
@@ -112,7 +107,7 @@ func translateProbe(object *Object, findProbedPort func(containerPort uint16) ui
 			}
 		}
 	}
-	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port that an agent can reach")}
+	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port")}
 }
 
 func hasSidecarProbe(object *Object) bool {

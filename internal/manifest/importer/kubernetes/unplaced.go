@@ -84,7 +84,7 @@ func (c *Cluster) saveFormerServices(previous *manifest.Manifest, isPlaced map[s
 		}
 		if service.Name != "" && !isPlaced[key] {
 			former.placements = column.Map(service.Instances, func(instance manifest.Instance) manifest.Placement {
-				return manifest.Placement{Machine: previous.Machines[instance.Machine].Name, Port: instance.Port, IsFormer: true}
+				return manifest.Placement{Machine: previous.Machines[instance.Machine].Name, Port: instance.Port}
 			})
 			c.formerServices[key] = former
 		}
