@@ -359,3 +359,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A static pod whose port change was set aside got a TCP probe](connectors-112-set-aside-pod-loses-its-probe.md)
 - [A probe of the base file got the container port of another mapping](connectors-113-probe-of-another-mapping.md)
 - [A rename passed a hold to the siblings without a port](repair-112-renamed-machine-holds-healthy-sibling.md)
+- [A reset connection hid the refusal of a certificate](test-reset-hides-a-refused-certificate.md)

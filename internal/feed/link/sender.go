@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -115,6 +116,10 @@ func (s *sender) runConnection(ctx context.Context, upstream *Upstream, first *p
 	err = send(first)
 	if err == nil {
 		err = s.outgoing.forward(ctx, send)
+	}
+	// In TLS 1.3 a peer refuses a certificate after the handshake, so its alert may still be unread.
+	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		clock.Sleep(ctx, feed.IdleTimeout)
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }
