@@ -360,3 +360,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A probe of the base file got the container port of another mapping](connectors-113-probe-of-another-mapping.md)
 - [A rename passed a hold to the siblings without a port](repair-112-renamed-machine-holds-healthy-sibling.md)
 - [A reset connection hid the refusal of a certificate](test-reset-hides-a-refused-certificate.md)
+- [A test ran `lumen doctor` before the agents had the new plan](test-doctor-precedes-the-plan.md)

@@ -98,5 +98,9 @@ func TestE7RemovedDeadMachineIsNamedWithItsFence(t *testing.T) {
 	r.expectSuccess("fence machine/m3 --reason test")
 	// m3 was one of three witnesses, and two machines can supply only one.
 	testsupport.WaitUntil(t, testTimeout, func() bool { return len(r.listWitnesses()) == 1 })
+	testsupport.WaitUntil(t, testTimeout, func() bool { // apply returns before the agents have activated its plan
+		output, _ := r.buildCommand("doctor").Output()
+		return strings.Contains(string(output), "ok    agent_plans")
+	})
 	r.expectSuccess("doctor", "ok    removed_machines", "ok    witnesses")
 }
