@@ -26,8 +26,15 @@ def hand_over_region(cluster, *flags):
     _wait_for_gates(cluster, steps.RECOVERY_TIMEOUT_SECONDS)
 
 
+def _remove_refused_services(cluster):
+    """A refused service is below min_ready, so it prevents a handover without --force."""
+    for name in [name for name, service in cluster.region.services.items() if service.is_refused]:
+        del cluster.region.services[name]
+
+
 def enter_standby(cluster):
     """Starts the region, and hands it over."""
+    _remove_refused_services(cluster)
     cluster.has_scheduler = True
     steps.start_region(cluster)
     hand_over_region(cluster)
@@ -130,6 +137,7 @@ def _enter_standby_automatically(cluster, spare_watts=120):
     cluster.has_scheduler = True
     cluster.region.orchestrator_options["handover_after"] = f"{_HANDOVER_AFTER_SECONDS}s"
     cluster.region.spare_watts = spare_watts
+    _remove_refused_services(cluster)
     cluster.region.add_services(region.Service("cache", 8020, region.list_machines("rack-2") + region.list_machines("rack-4"), start_watts=300,
                                                start_seconds=2, warmup_seconds=1))
     cluster.create_hosts()
@@ -184,10 +192,6 @@ def run_closed_gate(cluster, _):
 def run_closed_rack_gates(cluster, _):
     """A rack reboots in standby, and the surge of none of its machines fits. After over a minute, `lumen arm` starts their instances in turn."""
     cluster.region.services["web"].start_watts = 60
-    # Behind an open gate even a refused instance is charged its run_watts, for which these budgets have no room.
-    for service in cluster.region.services.values():
-        if service.is_refused:
-            service.run_watts = 0
     _enter_standby_automatically(cluster, spare_watts=0)
     machines = region.list_machines("rack-2")
     with faults.inject_on_hosts(cluster, faults.cut_power, machines):
