@@ -361,3 +361,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A rename passed a hold to the siblings without a port](repair-112-renamed-machine-holds-healthy-sibling.md)
 - [A reset connection hid the refusal of a certificate](test-reset-hides-a-refused-certificate.md)
 - [A test ran `lumen doctor` before the agents had the new plan](test-doctor-precedes-the-plan.md)
+- [A daemon that was killed in its execve counted as ready](agent-120-killed-execve-counts-as-ready.md)
+- [An agent's stop at the end of an execve used an attempt](agent-121-stopped-agent-forgets-killed-execve.md)
+- [A test cut the power before a log line that it counted](test-power-cut-precedes-a-log-line.md)

@@ -158,7 +158,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		a.hasNotRun = true
 	case a.spec.Type == manifest.TypeDaemon:
 		a.hasNotRun = r.IsLaunchPending && hasSignalInMask(r.PID, "ShdPnd", unix.SIGKILL) // as in wasKilledInExec
-		r.IsLaunchPending = false
+		r.IsLaunchPending = a.hasNotRun
 	case a.spec.Type == manifest.TypeExternal && r.Phase != region.PhaseStarting && !isWrapper(r.PID): // the daemonized service
 		a.tree.release()
 		r.PID, r.StartTicks = 0, 0

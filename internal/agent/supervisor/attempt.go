@@ -161,7 +161,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	var exited <-chan struct{}
 	switch {
 	case a.record.IsStopWithdrawn: // its command has ended
-	case a.wasLaunchAbandoned():
+	case a.wasLaunchAbandoned(), a.tree.main != nil && a.tree.main.execError != nil:
 		return false
 	case a.tree.main != nil:
 		exited = a.tree.main.exited

@@ -153,7 +153,8 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		return err
 	}
 	a.hasNotRun = wasKilledInExec(a.tree.main, firstExpiry)
-	a.startTimers() // a slow execve does not count as running
+	a.record.IsLaunchPending = a.hasNotRun || a.tree.main.execError != nil // tells the next agent
+	a.startTimers()                                                        // a slow execve does not count as running
 	a.saveRecord()
 	return nil
 }

@@ -72,6 +72,7 @@ func TestD5AgentActsOnlyWithItsAddress(t *testing.T) {
 
 	changeInterface(t, "address del 192.0.2.3/32 dev lo")
 	waitUntilListed(2)
+	r.waitUntilLogged("this host lacks the machine's address", 2) // the suspension can precede it
 	r.cutMachinePower(3)
 	changeInterface(t, "address add 192.0.2.4/32 dev lo")
 	r.startAgents(3)
