@@ -22,7 +22,7 @@ import (
 
 const (
 	// currentFixture has the formats that this build writes. Its keys protect nothing.
-	currentFixture = "testdata/cluster-2"
+	currentFixture = "testdata/cluster-3"
 	// contentFile is what the build that wrote a fixture found in it.
 	contentFile = "content.txt"
 )
