@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// The stub of systemctl reports every unit as active, and none as loaded. benchmarks/bugs/package/05 uses real systemd.
+// The stub of systemctl reports every unit as active, and none as loaded. tests/regression/package/05 uses real systemd.
 const missingDiskScript = `set -e
 mount -t tmpfs tmpfs /etc; mount -t tmpfs tmpfs /var/lib
 printf '#!/bin/sh\necho active\n' >/etc/systemctl; chmod +x /etc/systemctl; PATH=/etc:$PATH

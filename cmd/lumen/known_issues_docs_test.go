@@ -14,9 +14,9 @@ var bugIDPattern = regexp.MustCompile(`\b[a-z]+/\d{2,3}\b`)
 func TestEveryBugScriptIsAKnownIssueOrAFixedBug(t *testing.T) {
 	repository, isDescribed := os.DirFS("../.."), map[string]bool{}
 	entries, _ := fs.Glob(repository, "journal/bugs/*.md") // the patterns are valid
-	scripts, _ := fs.Glob(repository, "benchmarks/bugs/*/[0-9][0-9]*-*")
+	scripts, _ := fs.Glob(repository, "tests/regression/*/[0-9][0-9]*-*")
 	if len(scripts) == 0 {
-		t.Fatal("benchmarks/bugs has no script")
+		t.Fatal("tests/regression has no script")
 	}
 	for _, file := range append(entries, "README.md") {
 		content, err := fs.ReadFile(repository, file)

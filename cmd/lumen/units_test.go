@@ -46,7 +46,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	}
 }
 
-// The scripts in benchmarks/bugs show the effect of these settings under real systemd and a real API server.
+// The scripts in tests/regression show the effect of these settings under real systemd and a real API server.
 func TestShippedFilesKeepTheirSettings(t *testing.T) {
 	for name, settings := range map[string][]string{
 		"systemd/lumen-agent.service":  {"Wants=lumen-directory@agent.service", "ExecStartPre=-/bin/mkdir -p /run/lumen"},
