@@ -11,6 +11,7 @@ const (
 	Version1 Version = iota + 1
 	Version2
 	Version3
+	Version4
 
 	// LatestVersion is the newest version that this build reads and writes.
 	LatestVersion Version = diskformat.LatestEntryVersion

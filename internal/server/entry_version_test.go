@@ -39,12 +39,15 @@ func TestLeaderWritesTheVersionThatTheMembersRead(t *testing.T) {
 		isLeading bool
 	}{
 		{0, consensus.UpgradeAllHeard, ledger.LatestVersion, true},
-		{0, consensus.UpgradeMajority, ledger.Version2, true},
+		{0, consensus.UpgradeMajority, ledger.Version3, true},
 		{ledger.Version1, consensus.UpgradeMinority, ledger.Version1, false},
 		{ledger.Version1, consensus.UpgradeMajority, ledger.Version2, true},
 		{ledger.Version1, consensus.UpgradeComplete, ledger.LatestVersion, true},
 		{ledger.Version2, consensus.UpgradeMinority, ledger.Version2, true},
 		{ledger.Version2, consensus.UpgradeAllHeard, ledger.Version2, true},
+		{ledger.Version3, consensus.UpgradeMinority, ledger.Version3, true},
+		{ledger.Version3, consensus.UpgradeAllHeard, ledger.Version3, true},
+		{ledger.Version3, consensus.UpgradeComplete, ledger.LatestVersion, true},
 		{ledger.LatestVersion, consensus.UpgradeMinority, ledger.LatestVersion, true},
 	} {
 		r := electAtVersion(t, test.current, test.stage)

@@ -8,7 +8,7 @@ import (
 )
 
 // LatestEntryVersion is the newest version of the ledger's entries that this build reads.
-const LatestEntryVersion = 3
+const LatestEntryVersion = 4
 
 // ErrVersion means that a build with another format wrote the data.
 var ErrVersion = errors.New("run the build that wrote it")
