@@ -24,6 +24,14 @@ type Declaration struct {
 	// Ordinals lists the declared instances of each service, by the indexes that discovery shows.
 	Ordinals [][]region.InstanceIndex
 	Moves    []Move
+	// Identities is indexed like Service.Instances. It is nil for a plan without UIDs.
+	Identities [][]Identity
+}
+
+// Identity says which instance an ordinal stands for. The ordinals of its successive placements share a UID.
+type Identity struct {
+	UID   region.InstanceUID
+	HasID bool // the manifest gives it an id
 }
 
 // ReclaimedInstance stands for a removed instance that the plan has forgotten. An earlier version has its placement.

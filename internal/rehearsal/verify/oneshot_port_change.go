@@ -8,8 +8,8 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
-// pairOneshots finds the port changes of oneshots: in the order of their indexes, the instances of one service and machine
-// that the latest version removes and adds. A completion lasts for the boot, also at the new port.
+// pairOneshots finds the port changes of oneshots: the instances of one service and machine that the latest version removes
+// and adds, by UID or else in the order of their indexes. A completion lasts for the boot, also at the new port.
 func (c *Checker) pairOneshots(previous *topology.Topology) {
 	next := c.layout
 	for service := range region.ServiceID(len(previous.Services)) {
@@ -25,9 +25,13 @@ func (c *Checker) pairOneshots(previous *topology.Topology) {
 		for _, id := range listDeclared(next, service) {
 			isNew := c.instances[id].hasHeir && !c.regainsCompletion(id)
 			c.instances[id].hasHeir = false
-			if machine := next.MachineOf[id]; !previous.IsDeclared(id) && len(removed[machine]) > 0 {
-				former := removed[machine][0]
-				removed[machine] = removed[machine][1:]
+			machine := next.MachineOf[id]
+			index := slices.IndexFunc(removed[machine], func(former region.InstanceID) bool {
+				return !next.HasUIDs() || next.GetIdentity(former).UID == next.GetIdentity(id).UID
+			})
+			if !previous.IsDeclared(id) && index >= 0 {
+				former := removed[machine][index]
+				removed[machine] = slices.Delete(removed[machine], index, index+1)
 				c.instances[former].hasHeir, c.instances[former].heirOrdinal = true, next.GetOrdinal(id)
 				c.passCompletion(former)
 			} else if isNew && c.instances[id].ready && c.protocol != nil {

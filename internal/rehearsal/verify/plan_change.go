@@ -57,6 +57,7 @@ func (c *Checker) activatePlan(event *history.Event) error {
 	c.pairOneshots(next.Versions[len(next.Versions)-2])
 	c.noteReplacementHost()
 	c.checkMatching(next.Versions[len(next.Versions)-2])
+	c.checkIdentities(next.Versions[len(next.Versions)-2])
 	return nil
 }
 
@@ -144,14 +145,16 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
 				isRemoved[placement] = true
-			case isRemoved[placement] && ordinal >= len(previous.Services[service].Instances) && (!isRollback || !restoresDirectories(next, service, placement)):
+			case !isRemoved[placement] || ordinal < len(previous.Services[service].Instances):
+			case next.HasUIDs() && hasChosenIdentity(next, id):
+			case next.HasUIDs() || !isRollback || !restoresDirectories(next, service, placement):
 				c.reportViolation(ruleDuplicate, "%s replaces an instance with the same machine and port", next.FormatInstance(id))
 			}
 		}
 	}
 }
 
-// restoresDirectories reports whether next declares exactly the data directories of a placement that an earlier version did, and the previous one did not.
+// restoresDirectories judges a version without UIDs. It reports whether next declares exactly the data directories of a placement that an earlier version did, and the previous one did not.
 // Such a rollback may exchange one duplicate for another, whose ordinal is new if its row was reclaimed meanwhile.
 func restoresDirectories(next *topology.Topology, service region.ServiceID, placement manifest.Instance) bool {
 	declared, previous := next.ListDirectories(service, placement), next.Versions[len(next.Versions)-2]
@@ -209,6 +212,7 @@ func (c *Checker) checkStart(id region.InstanceID, decision clock.Instant) {
 		c.reportViolation(ruleDuplicate, "%s started in generation %d after it was moved", c.layout.FormatInstance(id), instance.generation)
 	}
 	c.checkSiblings(id)
+	c.checkOtherPlacements(id)
 	if c.layout.IsReplacement(id) && c.layout.IsDeclared(id) {
 		c.checkReplacement(id)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
@@ -32,6 +33,9 @@ type Topology struct {
 
 	isReclaimed  [][]bool          // by service and ordinal; nil in the first version
 	replacements *replacementTable // nil unless it is a Fork
+
+	identities [][]history.Identity                  // by service and ordinal
+	sharedUIDs map[serviceUID][]region.InstanceIndex // the ordinals of each UID that has several
 }
 
 // New analyzes a valid manifest.

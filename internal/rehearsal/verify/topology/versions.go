@@ -111,6 +111,7 @@ func (t *Topology) Succeed(event *history.Event) (*Topology, error) {
 	}
 	next := New(declared).Fork()
 	next.isReclaimed = isReclaimed
+	next.setIdentities(declaration.Identities, t)
 	for _, row := range t.replacements.rows {
 		next.LocateInstance(row.Service, row.Ordinal, row.Machine)
 	}
@@ -194,6 +195,9 @@ var errDeclaration = errors.New("an ID is out of range, or a list does not exten
 
 func (t *Topology) checkDeclaration(d *history.Declaration) error {
 	isValid := len(d.Domains) >= len(t.Domains) && len(d.Machines) >= len(t.Machines) && len(d.Services) >= len(t.Services) && len(d.Ordinals) == len(d.Services)
+	isValid = isValid && (d.Identities == nil || slices.EqualFunc(d.Identities, d.Services, func(identities []history.Identity, service manifest.Service) bool {
+		return len(identities) == len(service.Instances)
+	}))
 	require := func(value, limit int) bool {
 		isValid = isValid && value >= 0 && value < limit
 		return isValid
