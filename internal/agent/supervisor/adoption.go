@@ -152,13 +152,12 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	}
 	switch {
 	case a.tree.main == nil: // a daemon that did run loses only the count of one failure
-		a.hasNotRun = r.IsLaunchPending && a.spec.Type == manifest.TypeDaemon
-	case a.isBlockedBeforeExec(): // nothing repeats the precondition check
+		a.hasNotRun = r.IsLaunchPending && r.KillAt == 0 && a.spec.Type == manifest.TypeDaemon
+	case hasSignalInMask(r.PID, "SigBlk", unix.SIGTERM) && a.isAgentFork(): // it unblocks signals before it requests a permit
 		a.tree.main.sendSignal(unix.SIGKILL)
 		a.hasNotRun = true
-	case a.spec.Type == manifest.TypeDaemon:
-		a.hasNotRun = r.IsLaunchPending && hasSignalInMask(r.PID, "ShdPnd", unix.SIGKILL) // as in wasKilledInExec
-		r.IsLaunchPending = a.hasNotRun
+	case a.isAgentFork(), hasExecuted(r.PID) && r.Phase == region.PhaseAdopted && !hasCompletedExec(r.PID):
+		r.IsLaunchPending = true
 	case a.spec.Type == manifest.TypeExternal && r.Phase != region.PhaseStarting && !isWrapper(r.PID): // the daemonized service
 		a.tree.release()
 		r.PID, r.StartTicks = 0, 0
@@ -198,9 +197,9 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 	return nil
 }
 
-// isBlockedBeforeExec reports whether the main process is still the fork of an agent. A daemonized descendant
+// isAgentFork reports whether the main process is still the fork of an agent. A daemonized descendant
 // has not executed either, and passes for the main process if the record of the launch is lost.
-func (a *attempt) isBlockedBeforeExec() bool {
+func (a *attempt) isAgentFork() bool {
 	pid := a.record.PID
 	return !hasExecuted(pid) && !isHidden(pid) && (a.record.Phase == region.PhaseStarting || readMainPID(pid) == pid || hasOwnExecutable(pid))
 }

@@ -70,11 +70,10 @@ type attempt struct {
 	record              record
 	tree                processTree
 	pendingRechecks     []latch
-	probeSource         *attempt      // see getProbeSource
-	isDeadlineTentative bool          // see noteInterruptedProbe
-	permitExpiry        clock.Instant // as in heldGrant
-	isStopAdopted       bool          // an earlier agent began the stop
-	hasNotRun           bool          // an earlier agent left the launch unfinished, or as in wasKilledInExec
+	probeSource         *attempt // see getProbeSource
+	isDeadlineTentative bool     // see noteInterruptedProbe
+	isStopAdopted       bool     // an earlier agent began the stop
+	hasNotRun           bool     // its launch has ended without an execve
 }
 
 // newAttempt returns an attempt with the settings of the active plan.
@@ -161,9 +160,12 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	var exited <-chan struct{}
 	switch {
 	case a.record.IsStopWithdrawn: // its command has ended
-	case a.wasLaunchAbandoned(), a.tree.main != nil && a.tree.main.execError != nil:
+	case a.wasLaunchAbandoned():
 		return false
 	case a.tree.main != nil:
+		if canProbe, mustStop := a.awaitExec(ctx); !canProbe {
+			return mustStop
+		}
 		exited = a.tree.main.exited
 	case !a.isExternal():
 		return false

@@ -71,7 +71,7 @@ func (a *attempt) runAuxiliary(ctx context.Context, auxiliary command, start fun
 		return err
 	}
 	waitForExits(ctx, []*process{tree.main})
-	hasTimedOut := tree.isMainAlive()
+	hasTimedOut, isExecPending := tree.isMainAlive(), tree.main.isExecPending
 	_ = unix.Kill(-tree.main.pid, unix.SIGKILL) // the unreaped child keeps its group ID from reuse
 	exitErrors := make(chan error, 1)
 	a.supervisor.goroutines.Go(func() {
@@ -85,7 +85,9 @@ func (a *attempt) runAuxiliary(ctx context.Context, auxiliary command, start fun
 		tree.release()
 		exitErrors <- tree.exitError
 	})
-	if hasTimedOut {
+	if hasTimedOut && isExecPending {
+		return context.Cause(ctx)
+	} else if hasTimedOut {
 		return errors.New("the command timed out")
 	}
 	return <-exitErrors

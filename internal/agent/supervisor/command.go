@@ -27,7 +27,6 @@ type command struct {
 	extraFile      *os.File            // if set, it becomes extraDescriptor
 	wrappedPath    string              // if set, path is the wrapper, which runs this executable
 	keepsSession   bool                // it is the child of a wrapper, whose session and marker it inherits
-	isWatchdog     bool                // it executes nothing, and extraFile is the parent pipe of another child
 	settingsDigest uint64              // only of a main process
 	launchHooks
 }

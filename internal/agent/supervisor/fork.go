@@ -19,10 +19,8 @@ import (
 const (
 	// controlDescriptor is the child's end of that socket. The lower ones are the command's.
 	controlDescriptor = extraDescriptor + 1
-	// parentPipeDescriptor is the write end of the pipe of armParentPipe.
-	parentPipeDescriptor = controlDescriptor + 1
-	signalCount          = 64
-	signalSetBytes       = signalCount / 8
+	signalCount       = 64
+	signalSetBytes    = signalCount / 8
 )
 
 // A childStage is a step of the child before its command runs.
@@ -58,7 +56,6 @@ type childCall struct {
 // A childProgram holds all the memory that the child uses, since it can neither allocate nor grow its stack.
 type childProgram struct {
 	descriptorCalls []childCall
-	parentPipeCalls []childCall
 	setupCalls      []childCall
 	descriptorLimit uintptr
 	path            *byte
@@ -68,14 +65,9 @@ type childProgram struct {
 
 	defaultAction [4]uint64 // a struct sigaction for SIG_DFL
 	noSignals     uint64
-	signalOwner   struct{ kind, pid int32 } // a struct f_owner_ex
 	message       childMessage
 	permit        clock.Instant
 	now           unix.Timespec
-
-	isWatchdog  bool
-	controlPoll unix.PollFd
-	timeout     unix.Timespec
 }
 
 // descriptorLimits holds the RLIMIT_NOFILE with which this process started, and the one to which Go has raised it.
@@ -97,8 +89,8 @@ func pinAddress[T any](pinner *runtime.Pinner, pointer *T) uintptr {
 }
 
 // newChildProgram gives the child sources[n] as its descriptor n, and skips negative entries. The
-// others are above parentPipeDescriptor. The caller unpins the result.
-func newChildProgram(c command, sources [parentPipeDescriptor + 1]int) (*childProgram, error) {
+// others are above controlDescriptor. The caller unpins the result.
+func newChildProgram(c command, sources [controlDescriptor + 1]int) (*childProgram, error) {
 	path, pathErr := syscall.BytePtrFromString(c.path)
 	directory, directoryErr := syscall.BytePtrFromString(c.directory)
 	arguments, argumentsErr := syscall.SlicePtrFromStrings(c.arguments)
@@ -120,13 +112,6 @@ func newChildProgram(c command, sources [parentPipeDescriptor + 1]int) (*childPr
 	}
 	if !c.keepsSession {
 		add(stageSession, unix.SYS_SETSID, 0, 0, 0)
-	}
-	if c.isWatchdog {
-		p.isWatchdog, p.controlPoll = true, unix.PollFd{Fd: controlDescriptor, Events: unix.POLLIN}
-		return p, nil
-	}
-	if sources[parentPipeDescriptor] >= 0 {
-		p.armParentPipe()
 	}
 	add(stageDescriptors, unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, pinAddress(&p.pinner, &limits.original))
 	if user := c.credential; user != nil {
@@ -174,12 +159,7 @@ func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
 	}
 	if p.runCalls(p.descriptorCalls) {
 		p.closeDescriptors()
-		p.runParentPipeCalls()
-		if p.isWatchdog {
-			for isValid := p.runCalls(p.setupCalls); isValid; {
-				isValid = p.readPermit() && p.awaitRenewal()
-			}
-		} else if p.readPermit() && p.runCalls(p.setupCalls) {
+		if p.readPermit() && p.runCalls(p.setupCalls) {
 			p.resetSignals()
 			p.message.Stage = stagePermit
 			for p.sendMessage(); p.readPermit() && p.tryExec(); {
@@ -210,25 +190,13 @@ func (p *childProgram) runCalls(calls []childCall) bool {
 	return true
 }
 
-//go:nosplit
-//go:norace
-func (p *childProgram) runParentPipeCalls() {
-	pid, _, errno := syscall.RawSyscall6(unix.SYS_GETPID, 0, 0, 0, 0, 0, 0)
-	p.signalOwner.pid = int32(pid)
-	// A sandbox may deny a call, which leaves the end of the execve to the state holder.
-	for index := 0; index < len(p.parentPipeCalls) && errno == 0; index++ {
-		call := &p.parentPipeCalls[index]
-		_, _, errno = syscall.RawSyscall6(call.number, call.arguments[0], call.arguments[1], call.arguments[2], 0, 0, 0)
-	}
-}
-
 // closeDescriptors keeps a child that blocks from holding the agent's lock, listeners and connections.
 //
 //go:nosplit
 //go:norace
 func (p *childProgram) closeDescriptors() {
-	if _, _, errno := syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, parentPipeDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0); errno != 0 {
-		for descriptor := uintptr(parentPipeDescriptor + 1); descriptor < p.descriptorLimit; descriptor++ { // before Linux 5.9
+	if _, _, errno := syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0); errno != 0 {
+		for descriptor := uintptr(controlDescriptor + 1); descriptor < p.descriptorLimit; descriptor++ { // before Linux 5.9
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)
 		}
 	}

@@ -22,8 +22,8 @@ import (
 )
 
 // The state holder is one process beside each agent. It holds what must outlive the agent and must not
-// depend on a disk: the notify socket, the instances' output pipes and a copy of the records. It
-// also enforces the expiry of a launch's permit. An agent replaces one that has died or hangs (journal/state-holder.md).
+// depend on a disk: the notify socket, the instances' output pipes and a copy of the records.
+// An agent replaces one that has died or hangs (journal/state-holder.md).
 const (
 	holderName    = "lumen-state-holder" // its argv[0]
 	holderVersion = 1                    // of the messages below
@@ -63,7 +63,6 @@ type stateHolder struct {
 	notifySocket  syscall.Conn // nil until the first agent has sent it
 	notifications *notifyReceiver
 	entries       map[region.InstanceID]heldEntry
-	permitTimers  map[region.InstanceID]*time.Timer
 	outputInodes  sync.Map // of the pipes that are being copied
 	outputCount   atomic.Int64
 }
@@ -84,7 +83,7 @@ func runHolder() error {
 		return err
 	}
 	listener := inherited.(*net.UnixListener)
-	h := &stateHolder{notifications: newNotifyReceiver(), entries: map[region.InstanceID]heldEntry{}, permitTimers: map[region.InstanceID]*time.Timer{}}
+	h := &stateHolder{notifications: newNotifyReceiver(), entries: map[region.InstanceID]heldEntry{}}
 	for {
 		_ = listener.SetDeadline(time.Now().Add(holderIdleTimeout))
 		connection, err := listener.AcceptUnix()
@@ -143,7 +142,6 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			h.entries[entry.Instance] = *entry
 			if entry.Grant != (heldGrant{}) {
 				h.notifications.addGrant(entry.Grant)
-				h.watchPermit(entry.Grant)
 			}
 			if entry.IsDeleted {
 				delete(h.entries, entry.Instance)
@@ -156,22 +154,6 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 			}
 			reader.descriptors = reader.descriptors[1:]
 		}
-	}
-}
-
-// watchPermit ends a slow execve whose preconditions a paused or dead agent no longer checks (P1).
-func (h *stateHolder) watchPermit(held heldGrant) {
-	instance := held.Grant.Instance
-	if timer := h.permitTimers[instance]; timer != nil {
-		timer.Stop()
-		delete(h.permitTimers, instance)
-	}
-	if held.PermitExpiry != 0 {
-		h.permitTimers[instance] = time.AfterFunc(held.PermitExpiry.Sub(clock.Now()), func() {
-			if main := (member{pid: held.Senders.MainPID, startTicks: held.Senders.StartTicks}); !hasExecuted(main.pid) {
-				main.sendSignals(unix.SIGKILL)
-			}
-		})
 	}
 }
 

@@ -26,8 +26,6 @@ type heldGrant struct {
 	SuccessToken string       `json:"success_token"`
 	// NotificationPath, if set, keeps the messages that arrive while no agent runs.
 	NotificationPath string `json:"notification_path,omitempty"`
-	// PermitExpiry, if set, is when the holder kills a main process whose execve is still in progress.
-	PermitExpiry clock.Instant `json:"permit_expiry,omitempty"`
 }
 
 type notification struct {

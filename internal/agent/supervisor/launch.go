@@ -63,7 +63,7 @@ func (a *attempt) tryLaunch(directoryUsers []*attempt) (isLaunched bool) {
 	case a.supervisor.ctx.Err() != nil:
 		a.record.Phase = region.PhaseReturned
 		a.saveRecord()
-	case errors.Is(err, errLaunchBlocked) || errors.Is(err, errPermitExpired) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
+	case errors.Is(err, errLaunchBlocked) || errors.Is(err, errStopOrdered) || errors.Is(err, errCallerGone):
 		a.setPhase(region.PhaseReturned)
 	default:
 		a.logger.Warn("cannot launch an instance", "error", err)
@@ -126,13 +126,6 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 	}
 	mainCommand.settingsDigest = a.spec.computeDigest(a.spec.Probe.Port)
 	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
-	firstExpiry := clock.Never
-	if a.spec.Type == manifest.TypeDaemon { // a wrapper enforces its own permit
-		mainCommand.notePermit = func(expiry clock.Instant) {
-			a.permitExpiry, firstExpiry = expiry, min(firstExpiry, expiry)
-			a.saveRecord()
-		}
-	}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)
 		if err != nil {
@@ -148,15 +141,18 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		return a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log)
 	}
 	a.tree.main, err = children.start(ctx, mainCommand, a.tree.marker, output.writer)
-	a.permitExpiry, a.record.IsLaunchPending = 0, false
-	if err != nil {
-		return err
+	a.record.IsLaunchPending = err == nil && a.tree.main.isExecPending
+	if err == nil && !a.record.IsLaunchPending {
+		a.completeLaunch()
 	}
-	a.hasNotRun = wasKilledInExec(a.tree.main, firstExpiry)
-	a.record.IsLaunchPending = a.hasNotRun || a.tree.main.execError != nil // tells the next agent
-	a.startTimers()                                                        // a slow execve does not count as running
+	return err
+}
+
+// completeLaunch follows the return of the execve, whose duration does not count as running.
+func (a *attempt) completeLaunch() {
+	a.record.IsLaunchPending = false
+	a.startTimers()
 	a.saveRecord()
-	return nil
 }
 
 func (a *attempt) buildMainCommand(variables map[string]string, notePath func(field, path string)) (command, error) {

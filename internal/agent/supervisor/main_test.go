@@ -96,6 +96,9 @@ type testAgentSettings struct {
 	Specs               map[region.InstanceID]Spec
 }
 
+// hangPathVariable makes runTestAgent create the file that it names, and hang, after its first precondition check.
+const hangPathVariable = "TEST_HANG_PATH"
+
 // runTestAgent acts as an agent with its ledger: it launches each instance that has no open grant.
 // It prints a line when Open has returned, and another when every instance is running.
 func runTestAgent(encodedSettings string) {
@@ -108,6 +111,12 @@ func runTestAgent(encodedSettings string) {
 	runner, inventory, err := Open(Config{
 		Identity: settings.Identity, Directory: settings.Directory, BootID: "boot-1", Specs: settings.Specs,
 		Report: func(state region.InstanceState) { reports <- state },
+		RecordStart: func(region.Grant) {
+			if path := os.Getenv(hangPathVariable); path != "" {
+				exitOnError(os.WriteFile(path, nil, fileMode))
+				time.Sleep(10 * testTimeout)
+			}
+		},
 	})
 	exitOnError(err)
 	fmt.Println("opened")

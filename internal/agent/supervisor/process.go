@@ -18,8 +18,8 @@ type process struct {
 	pidfd  *os.File
 	raw    syscall.RawConn
 	exited chan struct{} // closed once the process has exited or the handle is closed
-	// execError, if set, is why its parent sent SIGKILL to end its execve, which may have completed first.
-	execError error
+	// isExecPending means that childTable.start returned before the execve of the command did.
+	isExecPending bool
 }
 
 // exitPollInterval applies only if the runtime's poller refuses a pidfd.

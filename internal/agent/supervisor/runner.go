@@ -46,8 +46,8 @@ type Config struct {
 	// be called from any goroutine, also before the OpenFunc returns, and does not block.
 	Report func(region.InstanceState)
 	// IsLaunchBlocked is called as the last step before an instance starts, because a launch can wait long
-	// for the disk. If it is set and returns true, the grant is returned. It is called again after a
-	// pause, and while the execve blocks.
+	// for the disk. If it is set and returns true, the grant is returned. It is called again if the
+	// execve has not begun within permitDuration, and never once it has.
 	IsLaunchBlocked func(region.Grant) bool
 	// IsGateOpen, if set, reports whether the normal scheduler may have restarted an external instance.
 	IsGateOpen func() bool

@@ -78,7 +78,6 @@ func (a *attempt) queueRecord() <-chan struct{} {
 	a.record.Sequence++
 	state := savedState{record: a.record, grant: heldGrant{
 		Boot: a.supervisor.boot, Grant: a.grant, Senders: a.record.Senders, SuccessPath: a.paths.success, SuccessToken: a.formatSuccessToken(),
-		PermitExpiry: a.permitExpiry,
 	}}
 	if a.hasSpec {
 		state.spec = new(a.spec)

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IN8: the wrapper repeats a launch that ends with errPermitExpired.
+// IN8: a command that has run is no failed launch.
 func TestChildThatProcHidesHasExecuted(t *testing.T) {
 	t.Parallel()
 	const hiddenPID = math.MaxInt32 // /proc has no entry for it, as with hidepid=2
@@ -20,7 +20,7 @@ func TestChildThatProcHidesHasExecuted(t *testing.T) {
 	defer childEnd.Close()
 	requireSuccess(t, binary.Write(childEnd, binary.NativeEndian, childMessage{Stage: stagePermit}))
 	requireSuccess(t, unix.Shutdown(pair[1], unix.SHUT_WR))
-	if isPermitted, err := followChild(t.Context(), command{}, hiddenPID, control); !isPermitted || err != nil {
-		t.Fatalf("followChild returned %t, %v; expected true, nil", isPermitted, err)
+	if isExecPending, err := followChild(t.Context(), command{}, hiddenPID, control); isExecPending || err != nil {
+		t.Fatalf("followChild returned %t, %v; expected false, nil", isExecPending, err)
 	}
 }

@@ -51,8 +51,7 @@ func (a *attempt) wrapCommand(c command) command {
 }
 
 func isWrapper(pid int) bool {
-	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // empty after an exit
-	return bytes.HasPrefix(arguments, []byte(wrapperName+"\x00"))
+	return bytes.HasPrefix(readCommandLine(pid), []byte(wrapperName+"\x00"))
 }
 
 func runWrapper(socketName, successPath, token, path string, arguments []string) (exitStatus int) {
@@ -60,7 +59,7 @@ func runWrapper(socketName, successPath, token, path string, arguments []string)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT)
 	child, err := startPermitted(path, arguments)
-	if errors.Is(err, errPermitRevoked) {
+	if errors.Is(err, errPermitRefused) {
 		writeResult(successPath, abandonedPrefix+token)
 		return 1
 	} else if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
@@ -86,7 +87,12 @@ func (d *Drill) beginDegradation(hosts []*host, fault *scenario.Fault) (end func
 			if played.DiskError != 0 {
 				h.diskErrorFaultCount--
 			}
-			d.recordHostEvent(h, history.NodeFaultEnd, history.AgentFaultEnd, fault.Action)
+			recordEnd := func() { d.recordHostEvent(h, history.NodeFaultEnd, history.AgentFaultEnd, fault.Action) }
+			if fault.Action == scenario.SlowLaunch { // its last execve, which no check follows, returns that much later
+				d.scheduleFaultStep(clock.Now(), d.config.Speed.ToScenario(fault.Delay), recordEnd)
+			} else {
+				recordEnd()
+			}
 		}
 		d.reconcileHosts(hosts)
 	}

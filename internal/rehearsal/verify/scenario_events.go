@@ -70,6 +70,9 @@ func (b *environmentBuilder) addFault(fault scenario.Fault) {
 		}
 		b.addNodeFaults(begin, fault, fault.ListUnpoweredNodes(b.declared))
 	case !fault.NeedsLeader() && !fault.HasNodeTarget():
+		if fault.Action == scenario.SlowLaunch && end != clock.Never { // its last execve, which no check follows, returns that much later
+			end = end.Add(fault.Delay)
+		}
 		for _, machine := range fault.ListMachines(b.declared) {
 			event := history.Event{Machine: machine, Detail: string(fault.Action)}
 			b.addEvent(begin, history.AgentFaultBegin, event)

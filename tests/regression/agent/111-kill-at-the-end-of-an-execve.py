@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""IN6, G5: a launch that Lumen kills after the point of no return of its execve is no failed attempt.
+"""IN6, G5: a pause of the agent after the point of no return of an execve uses no attempt.
 
-client has max_attempts: 1, and its execve waits for a page of its executable. paused: its agent is paused for 2 s, so the watchdog kills it.
+client has max_attempts: 1, and its execve waits for a page of its executable. paused: its agent is paused for 2 s.
 oneshot: as paused, for a oneshot. early: as paused, before the point of no return. control: only the slow read.
 """
 from functools import partial
