@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 install -m 644 -t "$directory" docs/* CHANGELOG.md
 {
   find journal examples -type f ! -name '*.go' -print0
-  find benchmarks -name '*.csv' -print0
+  find benchmarks \( -name '*.csv' -o -name README.md \) -print0
   printf '%s\0' deploy/prometheus/alerts.yaml
 } | xargs -0 cp --parents -t "$directory"
 
