@@ -51,6 +51,12 @@ def run_command(*arguments: object, accepted_statuses: Sequence[int] = (0,)) -> 
     return result.stdout
 
 
+def read_progress(bundle: Path) -> Json:
+    """Returns the progress that lumen status shows, which is empty without current data."""
+    output = run_command(bundle / "lumen", "status", "--json", "--config", bundle / "operator.yaml", accepted_statuses=(0, 1, 2))
+    return json.loads(output or "{}").get("progress") or {}
+
+
 def create_empty_directory(path: Path) -> None:
     path.mkdir(parents=True, exist_ok=True)
     if any(path.iterdir()):

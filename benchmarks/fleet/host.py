@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env python3
 """Plays one host of a fleet, as root. NAME is ledger-INDEX or machines-INDEX, with indexes from 0."""
 
 import argparse

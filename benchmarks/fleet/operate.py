@@ -1,15 +1,13 @@
-#!/usr/bin/python3
+#!/usr/bin/env python3
 """Plays the operator: polls lumen status, and returns when the run should end. With instant services it pauses the region until every machine has registered."""
 
 import argparse
-import json
-import subprocess
 import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from common import EXIT_INCOMPLETE, Json, read_json, run_command, run_main, write_json
+from common import EXIT_INCOMPLETE, Json, read_json, read_progress, run_command, run_main, write_json
 from options import add_wait_options, parse_path, parse_share
 
 POLL_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS = 1, 30
@@ -22,9 +20,7 @@ class Operator:
         self.result: Json = {"status_call_count": 0, "current_status_count": 0, "resume_seconds": None, "serving_seconds": None}
 
     def get_progress(self) -> Json:
-        """Returns nothing without current data."""
-        output = subprocess.run([self.bundle / "lumen", "status", "--json", "--config", self.bundle / "operator.yaml"], capture_output=True).stdout
-        progress = json.loads(output or "{}").get("progress") or {}
+        progress = read_progress(self.bundle)
         if progress or self.result["current_status_count"]:  # Calls before the first leader are not counted.
             self.result["status_call_count"] += 1
             self.result["current_status_count"] += bool(progress)
@@ -49,18 +45,26 @@ class Operator:
     def run_control(self, action: str) -> None:
         run_command(self.bundle / "lumen", action, "--config", self.bundle / "operator.yaml", "--reason", "fleet benchmark", "--timeout", f"{self.timeout_seconds:.0f}s")
 
+    def wait_for_registrations(self) -> bool:
+        """With instant services, pauses the region until every machine is confirmed. The hosts boot none before the pause."""
+        if not self.settings["is_instant"]:
+            return True
+        time.sleep(max(0, self.epoch - time.time()))
+        self.run_control("pause")
+        if not self.wait_until(lambda progress: progress["machines"]["confirmed"] >= self.settings["machine_count"]):
+            return False
+        self.result["resume_seconds"] = time.time() - self.epoch
+        self.run_control("resume")
+        return True
+
     def wait_for_share(self, share: float) -> bool:
         """Waits until this share of the startable instances is starting or ready."""
-        return self.wait_until(lambda progress: progress["instances"]["ready"] + progress["instances"]["starting"] >= share * self.settings["startable_count"])
+        count = share * self.settings["startable_count"]
+        return self.wait_for_registrations() and self.wait_until(lambda progress: progress["instances"]["ready"] + progress["instances"]["starting"] >= count)
 
     def wait_for_end(self, until: str) -> bool:
-        if self.settings["is_instant"]:
-            time.sleep(max(0, self.epoch - time.time()))
-            self.run_control("pause")
-            if not self.wait_until(lambda progress: progress["machines"]["confirmed"] >= self.settings["machine_count"]):
-                return False
-            self.result["resume_seconds"] = time.time() - self.epoch
-            self.run_control("resume")
+        if not self.wait_for_registrations():
+            return False
         # A region with unserved services never reports serving_seconds.
         if until == "serving" and not self.settings["unserved_count"]:
             return self.wait_until(lambda progress: progress["serving_seconds"] is not None)

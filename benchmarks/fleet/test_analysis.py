@@ -7,7 +7,7 @@ import unittest
 import numpy
 
 from analysis.checks import check_records
-from analysis.ledger import find_resumption
+from analysis.ledger import count_events, find_resumption
 from analysis.region import Region
 from analysis.results import FAILURE, LAUNCH, RECORD_TYPE, SUCCESS, get_real_times
 from analysis.schedule import describe_critical_chain, describe_launch_rate
@@ -115,10 +115,16 @@ class FigureTest(unittest.TestCase):
         launch_ms = numpy.concatenate([[0], 50_000 + 10.0 * numpy.arange(98), [math.inf]])
         self.assertEqual(describe_launch_rate(launch_ms, 100)["from_10_to_90_percent"], 100)
 
+    def test_replayed_grants_are_not_counted(self):
+        samples = [{"seconds": seconds, "grants_total": count} for seconds, count in ((2, 700), (3, 900), (4, 900), (5, 1000))]
+        for has_used_disk, begin_seconds, expected in ((True, 4.5, 100), (True, 1, 300), (False, 1, 1000)):
+            summaries = [{"node_samples": node_samples, "has_used_disk": has_used_disk} for node_samples in (samples, samples[:3], [])]
+            self.assertEqual(count_events(summaries, "grants_total", begin_seconds), expected, (has_used_disk, begin_seconds))
+
     def test_wave_of_the_old_leader_is_no_resumption(self):
         samples = [dict(zip(("seconds", "term", "commit_index", "grants_total"), row))
                    for row in ((10.0, 2, 50, 100), (10.8, 3, 50, 100), (10.9, 3, 52, 130), (11.5, 3, 53, 130), (11.6, 3, 54, 140))]
-        self.assertEqual(find_resumption(samples, 10, 2), 1.6)
+        self.assertEqual(find_resumption(samples, 2), (10.9, 11.6))
 
 
 if __name__ == "__main__":

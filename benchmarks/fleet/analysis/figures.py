@@ -31,9 +31,12 @@ def describe_lookups(results: Results, origin_seconds: float) -> Json:
 
 def describe_grants(results: Results, origin_seconds: float) -> Json:
     nodes, launch_ms = results.list_summaries("ledger"), results.records["start_ms"][results.records["kind"] == LAUNCH]
-    grant_count = count_events(nodes, "grants_total", -math.inf)
+    # Until the first agent has started, a counter can only rise by the replay of an earlier run.
+    first_agent_seconds = min(seconds for summary in results.list_summaries("machines") for seconds in summary["agent_start_seconds"].values())
+    begin_seconds = max(origin_seconds, first_agent_seconds)
+    grant_count = count_events(nodes, "grants_total", begin_seconds)
     return {"grant_count": grant_count, "launch_count": len(launch_ms), "returned_share": grant_count and divide(max(0, grant_count - len(launch_ms)), grant_count),
-            "suspension_count": count_events(nodes, "suspensions_total", origin_seconds or -math.inf), "failover": describe_failover(nodes, launch_ms)}
+            "suspension_count": count_events(nodes, "suspensions_total", begin_seconds), "failover": describe_failover(nodes, launch_ms)}
 
 
 def describe_hosts(summaries: list[Json], origin_seconds: float, tail_seconds: float, end_seconds: float) -> Json:

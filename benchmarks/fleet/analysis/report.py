@@ -99,8 +99,8 @@ def format_summary(figures: Json) -> str:
         f"launch to ready {sum_chain('start', 'real')} ({sum_chain('start', 'simulated')}); worst delays: "
         + ", ".join(f"{link['instance']} {format_value(link['real']['delay'])} ({format_value(link['simulated']['delay'])})" for link in worst_links)]
     if failover:
-        lines.append(f"leader frozen at {format_value(failover['freeze_seconds'] - run['origin_seconds'])} s: grants resume after {format_value(failover['grants_resume_seconds'])} s, "
-                     f"longest gap in launches {format_value(failover['longest_launch_gap_seconds'])} s")
+        lines.append(f"leader frozen at {format_value(failover['freeze_seconds'] - run['origin_seconds'])} s: commits resume after {format_value(failover['commits_resume_seconds'])} s, "
+                     f"grants after {format_value(failover['grants_resume_seconds'])} s; longest gap in launches {format_value(failover['longest_launch_gap_seconds'])} s")
     return "\n".join(lines)
 
 

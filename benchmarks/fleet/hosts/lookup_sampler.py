@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -43,6 +44,6 @@ class LookupSampler:
         executor = ThreadPoolExecutor(2 * round(TIMEOUT_SECONDS / INTERVAL_SECONDS))
         while self.machines:
             machine = random.choice(self.machines)
-            if time.time() - self.epoch > machine["boot_seconds"] + REGISTRATION_SECONDS:
+            if time.time() > machine.get("boot_time", math.inf) + REGISTRATION_SECONDS:
                 executor.submit(self.look_up, machine)
             time.sleep(INTERVAL_SECONDS)

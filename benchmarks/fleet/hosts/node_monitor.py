@@ -12,10 +12,9 @@ from common import Json
 from hosts.usage import get_program, list_pids
 
 METRIC_PATTERN = re.compile(r"^lumen_ledger_(ready|leader|term|commit_index|grants_total|suspensions_total) (\S+)$", re.MULTILINE)
-COUNTERS = ("grants_total", "suspensions_total")
 INTERVAL_SECONDS, FAILOVER_INTERVAL_SECONDS = 1, 0.1
-# A node's counters include the log that it replays. That is applied this soon after it has a leader, and a cold start grants nothing so early.
-REPLAY_SECONDS = 1
+# A node's counters include the log that it replays. For the freeze, grants count from this long after it has a leader.
+REPLAY_SECONDS = 2
 
 
 class NodeMonitor:
@@ -23,8 +22,7 @@ class NodeMonitor:
         context = ssl.create_default_context(cafile=bundle / "operator/ca.pem")
         context.load_cert_chain(bundle / "operator/certificate.pem", bundle / "operator/key.pem")
         self.connection = http.client.HTTPSConnection(endpoint, context=context, timeout=10)
-        self.epoch, self.freeze_grant_count = epoch, freeze_grant_count
-        self.baseline = None if has_used_disk else dict.fromkeys(COUNTERS, 0)
+        self.epoch, self.has_used_disk, self.freeze_grant_count = epoch, has_used_disk, freeze_grant_count
         self.samples: list[Json] = []
         self.freeze_seconds: float | None = None
 
@@ -43,18 +41,17 @@ class NodeMonitor:
         self.freeze_seconds = time.time() - self.epoch
 
     def run(self) -> None:
-        while not self.baseline:
-            is_ready = self.read_metrics().get("ready")
-            time.sleep(REPLAY_SECONDS if is_ready else FAILOVER_INTERVAL_SECONDS)
-            self.baseline = is_ready and self.read_metrics()
-        was_below_count = False
+        while self.has_used_disk and not self.read_metrics().get("ready"):
+            time.sleep(FAILOVER_INTERVAL_SECONDS)
+        replayed_count, was_below_count = None if self.has_used_disk else 0, False
         while self.freeze_seconds is None:
             if metrics := self.read_metrics():
-                metrics |= {name: metrics[name] - self.baseline[name] for name in COUNTERS}
                 self.samples.append(metrics | {"seconds": round(time.time() - self.epoch, 3)})
-                if self.freeze_grant_count:
+                if replayed_count is None and self.samples[-1]["seconds"] >= self.samples[0]["seconds"] + REPLAY_SECONDS:
+                    replayed_count = metrics["grants_total"]
+                if self.freeze_grant_count and replayed_count is not None:
                     # Only the node that leads when the count is crossed is frozen, and not its successor.
-                    is_below_count = metrics["grants_total"] < self.freeze_grant_count
+                    is_below_count = metrics["grants_total"] - replayed_count < self.freeze_grant_count
                     if metrics["leader"] and was_below_count and not is_below_count:
                         self.freeze_node()
                     was_below_count = is_below_count and metrics["leader"]

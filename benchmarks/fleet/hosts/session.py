@@ -15,7 +15,7 @@ import uuid
 from datetime import datetime
 from pathlib import Path
 
-from common import RUN_DIRECTORY, Json, read_json, write_json
+from common import RUN_DIRECTORY, Json, read_json, read_progress, write_json
 from hosts.isolation import wait_for_stop
 from hosts.lookup_sampler import LookupSampler
 from hosts.node_monitor import NodeMonitor
@@ -24,8 +24,8 @@ from options import format_cpus
 
 RECORD_BYTES = 32
 SAMPLE_INTERVAL_SECONDS = 1
-# With instant starts, machines boot as fast as their agents can load a large plan, after the operator has had time to pause.
-FIRST_INSTANT_BOOT_SECONDS, INSTANT_BOOT_CPU_SECONDS = 3, 0.3
+# With instant starts, machines boot as fast as their agents can load a large plan.
+INSTANT_BOOT_CPU_SECONDS = 0.3
 KEPT_LOG_COUNT, KEPT_LOG_BYTES = 5, 3_000_000
 LOG_PATTERN = re.compile(r'(?:time=(\S+) )?level=(\w+) msg=("[^"]*"|\S+)')
 
@@ -43,10 +43,16 @@ def boot_member(arguments: argparse.Namespace, member: Json) -> None:
                          stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
 
 
-def boot_members(arguments: argparse.Namespace, members: list[Json]) -> None:
+def boot_members(arguments: argparse.Namespace, members: list[Json], needs_pause: bool) -> None:
+    """Notes each member's boot_time."""
+    begin_time = arguments.epoch
+    while needs_pause and read_progress(arguments.bundle).get("state") != "paused":
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
+        begin_time = time.time()
     for member in sorted(members, key=lambda member: member["boot_seconds"]):
-        time.sleep(max(0, arguments.epoch + member["boot_seconds"] - time.time()))
+        time.sleep(max(0, begin_time + member["boot_seconds"] - time.time()))
         boot_member(arguments, member)
+        member["boot_time"] = time.time()
 
 
 def summarize_logs(epoch: float) -> Json:
@@ -87,10 +93,10 @@ def run_session(arguments: argparse.Namespace) -> None:
         sampler = NodeMonitor(bundle, members[0]["endpoint"], epoch, has_used_disk, freeze_grant_count)
     else:
         for index, member in enumerate(members if is_instant else []):
-            member["boot_seconds"] = FIRST_INSTANT_BOOT_SECONDS + index * INSTANT_BOOT_CPU_SECONDS / len(arguments.cpus)
+            member["boot_seconds"] = index * INSTANT_BOOT_CPU_SECONDS / len(arguments.cpus)
         sampler = LookupSampler(epoch, members)
     threading.Thread(target=sampler.run, daemon=True).start()
-    threading.Thread(target=boot_members, args=(arguments, members), daemon=True).start()
+    threading.Thread(target=boot_members, args=(arguments, members, settings["is_instant"] and not is_ledger), daemon=True).start()
 
     host_samples, is_stopped = [], wait_for_stop(epoch - time.time())
     while not is_stopped:

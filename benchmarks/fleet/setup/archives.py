@@ -28,7 +28,7 @@ def pack_directories(cluster: Path, bundle: Path, directories_by_host: dict[str,
         for path in paths_by_host[host]:
             if use_counts[digests.get(path)] > 1:
                 # Lumen replaces, and never modifies, a file that lumen init has hard-linked. Any other needs its own inode.
-                copies.append({"path": str(path.relative_to(cluster)), "digest": digests[path], "is_linked": path.stat().st_nlink > 1})
+                copies.append({"path": str(path.relative_to(cluster)), "digest": digests[path], "mode": path.stat().st_mode, "is_linked": path.stat().st_nlink > 1})
             else:
                 members.append(f"{path.relative_to(cluster)}\n")
         write_json(bundle / f"{host}.copies.json.xz", copies)
@@ -47,5 +47,6 @@ def unpack_directories(bundle: Path, host: str, data_directory: Path) -> None:
         if entry["is_linked"] and link_targets.setdefault(digest, path) != path:
             os.link(link_targets[digest], path)
         else:
-            shutil.copy(bundle / "shared" / digest, path)
+            shutil.copyfile(bundle / "shared" / digest, path)
+            path.chmod(entry["mode"])
     run_command("sync", "--file-system", data_directory)
