@@ -58,7 +58,7 @@ func watchAddress(ctx context.Context, address netip.Addr, isPresent bool, inter
 	if !address.IsLoopback() {
 		go func() {
 			defer cancel()
-			for clock.Sleep(ctx, interval) && hasHostAddress(address) != isPresent {
+			for clock.SleepUntilTick(ctx, interval) && hasHostAddress(address) != isPresent {
 			}
 		}()
 	}

@@ -48,7 +48,7 @@ func (p *process) startCallDriver(ctx context.Context, core *Core, runner superv
 		core.AdoptCaller(instance, id)
 	}
 	go func() {
-		for lastError := ""; ctx.Err() == nil; clock.Sleep(ctx, waitRetryInterval) {
+		for lastError := ""; ctx.Err() == nil; clock.SleepUntilTick(ctx, waitRetryInterval) {
 			if err := p.serveCalls(ctx, driver.events); err != nil && ctx.Err() == nil && err.Error() != lastError {
 				lastError = err.Error()
 				p.Logger.Error("cannot serve lumen wait; retrying", "directory", p.WaitDirectory, "error", err)
@@ -127,7 +127,7 @@ func (p *process) maintainWaitDirectory(ctx context.Context, server *wait.Server
 		select {
 		case <-opened:
 			opened = nil
-		case <-time.After(waitRetryInterval):
+		case <-time.After(clock.ComputeTickDelay(clock.Now(), waitRetryInterval)):
 		case <-ctx.Done():
 			return
 		}

@@ -279,7 +279,7 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 // killSilentHolder kills the holder once silentCount shows that it has missed maxMissedHeartbeats. It counts
 // intervals and not time, so a pause of the agent is none of the holder. The session still reads what the holder had sent.
 func (c *holderClient) killSilentHolder(ctx context.Context, silentCount *atomic.Int32) {
-	for clock.Sleep(ctx, holderHeartbeatInterval) {
+	for clock.SleepUntilTick(ctx, holderHeartbeatInterval) {
 		if silentCount.Add(1) > maxMissedHeartbeats {
 			c.supervisor.config.Logger.Warn("state holder hangs; killing it")
 			_ = killHolders(c.supervisor.identity) // a failure is repeated after the next interval

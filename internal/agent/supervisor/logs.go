@@ -23,7 +23,7 @@ const (
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
 func (s *Supervisor) rotateLogs() {
-	for clock.Sleep(s.ctx, logCheckInterval) {
+	for clock.SleepUntilTick(s.ctx, logCheckInterval) {
 		for instance := range s.getSpecs() {
 			path := s.findLogPath(instance)
 			if err := s.rotateLog(path); err != nil {

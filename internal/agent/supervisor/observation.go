@@ -102,7 +102,8 @@ func (a *attempt) observe(ctx context.Context) {
 	}
 	var guard portGuard
 	for failureCount := 0; ; {
-		if a.checkReadiness(ctx, &guard, 0) == nil {
+		err := a.checkReadiness(ctx, &guard, 0)
+		if err == nil {
 			failureCount = 0
 			report(region.PhaseObserved)
 		} else {
@@ -112,7 +113,7 @@ func (a *attempt) observe(ctx context.Context) {
 			}
 		}
 		select {
-		case <-time.After(settings.Interval):
+		case <-time.After(computeProbeDelay(*settings, err)):
 		case checked := <-a.rechecks:
 			if a.probeAgain(ctx, a.record) != nil {
 				report(region.PhaseUnobserved)

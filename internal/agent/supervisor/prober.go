@@ -127,7 +127,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 		a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = err })
 		switch {
 		case err == nil:
-			wasReady, failureCount, timeoutAt = true, 0, clock.Never
+			wasReady, failureCount, nextCountedAt, timeoutAt = true, 0, 0, clock.Never
 			deliver(verdict{})
 		case probedAt >= timeoutAt:
 			deliver(verdict{failure: err, hasTimedOut: true})
@@ -142,7 +142,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 				deliver(verdict{failure: err, inconclusiveAt: probedAt})
 			}
 		}
-		delay := settings.Interval
+		delay := computeProbeDelay(settings, err)
 		if now := clock.Now(); !wasReady {
 			startDelay := computeStartProbeDelay(settings.Kind, now.Sub(initial.StartedAt))
 			if settings.Kind == manifest.ProbeExec { // so that costly probes leave CPU time to the starts
@@ -154,6 +154,15 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 			return
 		}
 	}
+}
+
+// computeProbeDelay returns the delay after a probe with the result failure. The probes of healthy instances share a wake-up,
+// except exec probes, whose processes would compete for the CPUs.
+func computeProbeDelay(settings manifest.Probe, failure error) time.Duration {
+	if failure != nil || settings.Kind == manifest.ProbeExec {
+		return settings.Interval
+	}
+	return clock.ComputeTickDelay(clock.Now(), settings.Interval)
 }
 
 func computeStartProbeDelay(kind manifest.ProbeKind, age time.Duration) time.Duration {
