@@ -1,12 +1,15 @@
 package probe
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
 )
@@ -58,10 +61,22 @@ func sampleProcesses(pids []int) (cpuTime time.Duration, isRunnable bool) {
 
 // CheckNotStopped fails if a signal has stopped the process. The kernel still accepts its connections.
 func CheckNotStopped(pid int) error {
-	if stat, err := readStat(pid); err == nil && stat.State == "T" {
+	if readProcessState(pid) == 'T' {
 		return errors.New("a signal has stopped the main process")
 	}
 	return nil
+}
+
+// readProcessState returns the third field of /proc/PID/stat, or 0. It follows every probe, and readStat allocates 4 KB.
+func readProcessState(pid int) byte {
+	descriptor, err := unix.Open("/proc/"+strconv.Itoa(pid)+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(descriptor)
+	var prefix [64]byte // "PID (NAME) STATE", where NAME has at most 15 bytes of any value
+	_, _ = unix.Read(descriptor, prefix[:len(prefix)-len(") ")])
+	return prefix[bytes.LastIndexByte(prefix[:], ')')+len(") ")]
 }
 
 func readStat(pid int) (procfs.ProcStat, error) {
