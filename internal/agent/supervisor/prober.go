@@ -115,7 +115,7 @@ func (a *attempt) checkReadiness(ctx context.Context, guard *portGuard, mainPID 
 
 func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt clock.Instant, deliver func(verdict)) {
 	settings := a.spec.Probe
-	wasReady, failureCount := initial.WasReady, 0
+	wasReady, hasSucceeded, failureCount := initial.WasReady, false, 0
 	var nextCountedAt clock.Instant
 	guard := portGuard{earlierListeners: initial.ForeignListeners}
 	for {
@@ -124,8 +124,12 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 		if ctx.Err() != nil {
 			return
 		}
-		a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = err })
+		isRepeatedSuccess := hasSucceeded && err == nil
+		if hasSucceeded = err == nil; !isRepeatedSuccess {
+			a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = err })
+		}
 		switch {
+		case isRepeatedSuccess: // only a failure or the end of the probes undoes a successful verdict
 		case err == nil:
 			wasReady, failureCount, nextCountedAt, timeoutAt = true, 0, 0, clock.Never
 			deliver(verdict{})
