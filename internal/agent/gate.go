@@ -26,7 +26,8 @@ const (
 	gateWaiting gateMarker = "gate-waiting"
 	gateOpen    gateMarker = "gate-open"
 
-	gatePollInterval = 100 * time.Millisecond
+	gatePollInterval    = 100 * time.Millisecond
+	waiterCheckInterval = time.Second
 )
 
 func (m gateMarker) isSet(directory string, bootID region.BootID) bool {
@@ -68,20 +69,11 @@ func awaitOpenGate(ctx context.Context, directory string, bootID region.BootID, 
 	return nil
 }
 
-// gateFiles is what the agent knows of the markers. It accesses them in the background, one at a time.
+// gateFiles is what the agent knows of the markers. It accesses them in the background.
 type gateFiles struct {
 	isBusy, hasWaiter, isOpen atomic.Bool
 	isMarkedOpen              atomic.Bool   // gateOpen is set, which a failing disk may delay
 	opened                    chan struct{} // closed once isOpen is set
-}
-
-func (g *gateFiles) startAccess(access func()) {
-	if g.isBusy.CompareAndSwap(false, true) {
-		go func() {
-			defer g.isBusy.Store(false)
-			access()
-		}()
-	}
 }
 
 // synchronizeGate passes a waiter to core, and an open gate to the waiter. A failure is retried at a later call.
@@ -92,20 +84,27 @@ func (p *process) synchronizeGate(core *Core) {
 		if !p.gate.isOpen.Swap(true) {
 			close(p.gate.opened)
 		}
-		p.gate.startAccess(p.openGate)
+		if p.gate.isBusy.CompareAndSwap(false, true) {
+			go p.openGate()
+		}
 	case p.IsAlwaysAtGate || p.gate.hasWaiter.Load():
 		core.NoteGateWaiter()
-	default:
-		p.gate.startAccess(func() {
-			if gateWaiting.isSet(p.Directory, p.BootID) {
-				p.gate.hasWaiter.Store(true)
-				p.hasStates.Raise()
-			}
-		})
 	}
 }
 
+// watchGateWaiter sets hasWaiter, and returns, once a gate has left its marker. It also returns when ctx ends.
+func (p *process) watchGateWaiter(ctx context.Context) {
+	for !gateWaiting.isSet(p.Directory, p.BootID) {
+		if !clock.SleepUntilTick(ctx, waiterCheckInterval) {
+			return
+		}
+	}
+	p.gate.hasWaiter.Store(true)
+	p.hasStates.Raise()
+}
+
 func (p *process) openGate() {
+	defer p.gate.isBusy.Store(false)
 	if err := gateOpen.set(p.Directory, p.BootID); err != nil {
 		p.Logger.Error("cannot open the gate", "error", err)
 		return

@@ -20,12 +20,12 @@ func TestGateThatIsAlreadyOpenIsReported(t *testing.T) {
 		p := &process{}
 		p.Directory, p.BootID = t.TempDir(), "boot"
 		p.gate.isMarkedOpen.Store(true)
+		go p.watchGateWaiter(t.Context())
 		expectReport := func(expected bool) {
 			t.Helper()
-			for range 2 {
-				p.synchronizeGate(core)
-				synctest.Wait()
-			}
+			time.Sleep(waiterCheckInterval)
+			synctest.Wait()
+			p.synchronizeGate(core)
 			if core.isAtGate != expected {
 				t.Fatalf("isAtGate = %t, expected %t", core.isAtGate, expected)
 			}

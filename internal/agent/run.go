@@ -117,6 +117,9 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 	group.Go(func() error {
 		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Logger: p.Logger})
 	})
+	if !p.IsAlwaysAtGate {
+		go p.watchGateWaiter(groupCtx) // not awaited, because the disk may hang
+	}
 	group.Go(func() error { return p.serveOperators(groupCtx) })
 	group.Go(func() error { return p.hostWitness(groupCtx) })
 	group.Go(func() error { return p.superviseMachine(groupCtx) })
