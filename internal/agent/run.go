@@ -56,6 +56,8 @@ type process struct {
 	witness witnessHost
 
 	inspections chan inspection
+	alarm       *clock.Alarm
+	isDue       link.Signal // raised by alarm
 
 	replacements replacementLoader
 	plans        planSwitch
@@ -88,6 +90,7 @@ func openProcess(config Config, rehearsal Rehearsal) (*process, error) {
 		store:       cmp.Or(rehearsal.Store, discovery.NewStore()),
 		hasStates:   link.NewSignal(),
 		hasPlans:    link.NewSignal(),
+		isDue:       link.NewSignal(),
 		plans:       planSwitch{store: datadir.PlanStore{Directory: directory, SkipsSync: rehearsal.Plans != nil}}, // a drill's power cut keeps the page cache
 		inspections: make(chan inspection),
 		members:     membership.OpenStore(directory, config.Logger),
@@ -112,6 +115,10 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 		return err
 	}
 	defer releaseLock()
+	if p.alarm, err = clock.NewAlarm(p.isDue.Raise); err != nil {
+		return err
+	}
+	defer p.alarm.Close()
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -273,7 +280,6 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
 	client := link.NewClient(append(relays, nodes.upstreams...), feed.ComputeDialDelay(len(core.View().Plan().Machines)), p.Logger)
 	client.DuplicateCount = p.DuplicateCount
-	alarm := link.Alarm{Signal: link.NewSignal()}
 	for {
 		p.pauses.checkForPause(clock.Now(), core, runner)
 		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
@@ -320,7 +326,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		if output.Request != nil {
 			client.Send(ctx, output.Route, output.Request)
 		}
-		alarm.SetDeadline(now, output.Deadline)
+		p.alarm.SetDeadline(now, output.Deadline)
 		hasStates := p.hasStates
 		if core.subscription.IsReportWaiting() {
 			hasStates = nil // the alarm takes them all at once
@@ -349,7 +355,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 			return nil
 		case <-hasStates:
 		case <-p.pauses.checked:
-		case <-alarm.Signal:
+		case <-p.isDue:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

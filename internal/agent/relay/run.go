@@ -64,8 +64,12 @@ func Run(ctx context.Context, config Config) error {
 	return group.Wait()
 }
 
-func (p *process) driveCore(ctx context.Context, client *link.Client, config *Config) (err error) {
-	alarm := link.Alarm{Signal: p.streams.NeedsFlush}
+func (p *process) driveCore(ctx context.Context, client *link.Client, config *Config) error {
+	alarm, err := clock.NewAlarm(p.streams.NeedsFlush.Raise)
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
 	for err == nil {
 		var delivery link.Delivery
 		select {
