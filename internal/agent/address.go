@@ -52,13 +52,16 @@ func (p *process) awaitAddress(ctx context.Context, files *datadir.PlanFiles) (*
 	return files, ctx.Err()
 }
 
-// watchAddress returns a context that ends once hasHostAddress returns isPresent.
+// watchAddress returns a context that ends once hasHostAddress returns isPresent. It checks once, and then within interval after each change.
 func watchAddress(ctx context.Context, address netip.Addr, isPresent bool, interval time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	if !address.IsLoopback() {
 		go func() {
 			defer cancel()
-			for clock.SleepUntilTick(ctx, interval) && hasHostAddress(address) != isPresent {
+			changes, _ := transport.SubscribeToAddresses() // if it is nil, each read fails at once, which leaves polling
+			context.AfterFunc(ctx, func() { changes.Close() })
+			for clock.Sleep(ctx, interval) && hasHostAddress(address) != isPresent {
+				_, _ = changes.Read(make([]byte, 1))
 			}
 		}()
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -38,4 +39,20 @@ func hasUsableAddress(table string, address netip.Addr) bool {
 		}
 	}
 	return false
+}
+
+// SubscribeToAddresses returns a file whose reads complete, also with an error, after each change of the host's addresses.
+func SubscribeToAddresses() (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	// The least buffer keeps a burst of changes from queueing.
+	err = errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, 0),
+		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}))
+	if err != nil {
+		unix.Close(descriptor)
+		return nil, fmt.Errorf("subscribe to the changes of addresses: %w", err)
+	}
+	return os.NewFile(uintptr(descriptor), "address changes"), nil
 }
