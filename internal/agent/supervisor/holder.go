@@ -30,7 +30,7 @@ const (
 	// holderIdleTimeout is how long the holder outlives the agent and all instances.
 	holderIdleTimeout = time.Minute
 	// holderHeartbeatInterval is the time between the empty notifyStates that show that the holder runs.
-	holderHeartbeatInterval = time.Second
+	holderHeartbeatInterval = 3 * time.Second
 )
 
 // A holderRequest is a line of JSON from the agent. It has an entry, or describes the descriptor that accompanies it.

@@ -22,9 +22,10 @@ import (
 
 const (
 	// greetingTimeout is how long an agent waits for the greeting of a holder before it replaces it.
-	greetingTimeout     = 10 * time.Second
-	holderRestartDelay  = 100 * time.Millisecond
-	maxMissedHeartbeats = int32(greetingTimeout / holderHeartbeatInterval)
+	greetingTimeout      = 10 * time.Second
+	holderRestartDelay   = 100 * time.Millisecond
+	silenceCheckInterval = time.Second
+	maxSilentCount       = int32(greetingTimeout / silenceCheckInterval)
 )
 
 // A holderClient keeps a state holder running, and supplied with the newest state.
@@ -276,11 +277,11 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 	}
 }
 
-// killSilentHolder kills the holder once silentCount shows that it has missed maxMissedHeartbeats. It counts
+// killSilentHolder kills the holder once silentCount exceeds maxSilentCount. It counts
 // intervals and not time, so a pause of the agent is none of the holder. The session still reads what the holder had sent.
 func (c *holderClient) killSilentHolder(ctx context.Context, silentCount *atomic.Int32) {
-	for clock.SleepUntilTick(ctx, holderHeartbeatInterval) {
-		if silentCount.Add(1) > maxMissedHeartbeats {
+	for clock.SleepUntilTick(ctx, silenceCheckInterval) {
+		if silentCount.Add(1) > maxSilentCount {
 			c.supervisor.config.Logger.Warn("state holder hangs; killing it")
 			_ = killHolders(c.supervisor.identity) // a failure is repeated after the next interval
 		}
