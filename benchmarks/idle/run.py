@@ -27,7 +27,7 @@ def build_manifest(kind: str, machine_count: int, program: Path) -> dict:
     machines = [{"name": f"m{index}", "address": f"10.25.1.{index + 1}", "domain": "site"} for index in range(machine_count)]
     return {
         "version": 1, "region": "idle", "machines": machines, "domains": [{"name": "site", "budget_watts": 10**6}],
-        "orchestrator": {"nodes": [{"name": f"ledger-{number}", "address": f"10.25.0.{number}"} for number in (1, 2, 3)]},
+        "orchestrator": {"nodes": [{"name": f"ledger-{number}", "address": f"10.25.0.{number}"} for number in range(1, 6)]},
         "services": [
             {"name": f"service-{index}", "command": [str(program), "instance"], "probe": PROBES[kind], "start_estimate": "1s",
              "machines": [machine["name"] for machine in machines]} | ({"port": FIRST_PORT + index} if kind in ("tcp", "http") else {})
