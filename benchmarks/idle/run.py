@@ -80,7 +80,9 @@ def measure_cluster(build: Path, kind: str, options: argparse.Namespace, program
         agent_pids = [list_children(agent.pid)[0] for agent in agents]
         holder_pids = [next(child for child in list_children(pid) if Path(f"/proc/{child}/comm").read_text() == "lumen-holder\n") for pid in agent_pids]
         pids = agent_pids + holder_pids + list_children(bare.pid)
-        print(f"measuring {build} {kind}: agents {' '.join(map(str, agent_pids))}", file=sys.stderr)
+        witness_names = {witness["name"] for witness in json.loads((cluster / "nodes/ledger-1/cluster.json").read_text())["witnesses"]}
+        ordinary = [index for index in range(RELAY_CANDIDATE_COUNT, options.machines) if f"m{index}" not in witness_names]
+        print(f"measuring {build} {kind}: PIDs", ",".join(str(agent_pids[index]) for index in ordinary), file=sys.stderr)
         initial_usage = {pid: read_usage(pid) for pid in pids}
         time.sleep(options.seconds)
         percent, slice_rate = {}, {}
@@ -95,9 +97,9 @@ def measure_cluster(build: Path, kind: str, options: argparse.Namespace, program
             process.wait()
     pairs = list(zip(agent_pids, holder_pids))
     totals = [percent[agent] + percent[holder] for agent, holder in pairs]
-    others = slice(RELAY_CANDIDATE_COUNT, None)
-    figures = (statistics.median(totals[others]), max(totals[others]), statistics.median(percent[pid] for pid in holder_pids), totals[0], percent[pids[-1]])
-    slices = statistics.median(slice_rate[agent] + slice_rate[holder] for agent, holder in pairs[others])
+    ordinary_totals = [totals[index] for index in ordinary]
+    figures = (statistics.median(ordinary_totals), max(ordinary_totals), statistics.median(percent[pid] for pid in holder_pids), totals[0], percent[pids[-1]])
+    slices = statistics.median(slice_rate[agent] + slice_rate[holder] for agent, holder in (pairs[index] for index in ordinary))
     return f"| {build.name} | {kind} | {' | '.join(f'{figure:.3f}' for figure in figures)} | {slices:.0f} |"
 
 
@@ -105,7 +107,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("builds", metavar="BUILD", nargs="+", type=lambda text: Path(text).resolve())
     parser.add_argument("--probes", nargs="+", choices=PROBES, default=list(PROBES))
-    parser.add_argument("--machines", type=int, default=8, help="the first is the relay, and the next two are its candidates")
+    parser.add_argument("--machines", type=int, default=12, help="the median and the largest omit the relay candidates and the witnesses")
     parser.add_argument("--seconds", type=int, default=120, help="the default includes the Go runtime's periodic collection")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
