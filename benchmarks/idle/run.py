@@ -107,7 +107,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("builds", metavar="BUILD", nargs="+", type=lambda text: Path(text).resolve())
     parser.add_argument("--probes", nargs="+", choices=PROBES, default=list(PROBES))
-    parser.add_argument("--machines", type=int, default=12, help="the median and the largest omit the relay candidates and the witnesses")
+    parser.add_argument("--machines", type=int, default=24, help="the median and the largest omit the relay candidates and the witnesses")
     parser.add_argument("--seconds", type=int, default=120, help="the default includes the Go runtime's periodic collection")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
