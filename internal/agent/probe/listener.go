@@ -38,9 +38,7 @@ func ListListeners(ctx context.Context, endpoint netip.AddrPort) (inodes []Socke
 
 // isRefused proves that nothing listens on endpoint, without a read of the host's whole socket table.
 func isRefused(ctx context.Context, endpoint netip.AddrPort) bool {
-	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	return errors.Is(CheckTCP(ctx, endpoint), unix.ECONNREFUSED)
+	return errors.Is(CheckTCP(ctx, endpoint, 100*time.Millisecond), unix.ECONNREFUSED)
 }
 
 // DescribeOwner names a process that holds the socket. It reads the descriptors of every process.

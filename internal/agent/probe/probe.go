@@ -1,83 +1,87 @@
-// Package probe implements readiness checks. Each one that uses the network opens one connection to an
-// IP address from a port that no instance declares, uses neither DNS nor a proxy, and ends with its context.
+// Package probe implements readiness checks. Each one that uses the network opens one connection to an IP address from
+// a port that no instance declares, and uses neither DNS nor a proxy. It ends with its context, or once the instance
+// has had its timeout to answer.
 package probe
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
+	"sync"
+	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/health/grpc_health_v1"
-
-	"lumen.example/lumen.git/internal/network/transport"
+	"golang.org/x/time/rate"
 )
 
-const maxResponseHeaderBytes = 64 << 10
+const maxResponseBytes = 64 << 10
 
-var httpTransport = &http.Transport{
-	DisableKeepAlives: true, MaxResponseHeaderBytes: maxResponseHeaderBytes,
-	DialContext: func(ctx context.Context, _, endpoint string) (net.Conn, error) { return dialEndpoint(ctx, endpoint) },
-}
+// gracefulCloses admits the tcp probes that end without a reset, which would fail the first write of a server that
+// greets its clients late. They hold at most 2,200 source ports in TIME_WAIT, and suffice for 100 instances at the default interval.
+var gracefulCloses = rate.NewLimiter(20, 1000)
 
-func dialEndpoint(ctx context.Context, endpoint string) (net.Conn, error) {
-	address, err := netip.ParseAddrPort(endpoint)
-	if err != nil {
-		return nil, err
-	}
-	return transport.HostNetwork{}.Dial(ctx, address)
-}
+var responseReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
-// CheckTCP succeeds if address accepts a connection.
-func CheckTCP(ctx context.Context, address netip.AddrPort) error {
-	connection, err := transport.HostNetwork{}.Dial(ctx, address)
+// CheckTCP succeeds if endpoint accepts a connection.
+func CheckTCP(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration) error {
+	c, err := dial(ctx, endpoint, timeout)
 	if err != nil {
 		return err
 	}
-	return connection.Close()
+	if gracefulCloses.Allow() {
+		c.close()
+	} else {
+		c.abort()
+	}
+	return nil
 }
 
-// CheckHTTP succeeds if a GET of path returns a status from 200 to 399. It follows no redirect.
-// Errors omit path, which may contain a secret.
-func CheckHTTP(ctx context.Context, address netip.AddrPort, path string) error {
-	url := "http://" + address.String() + "/" + strings.TrimPrefix(path, "/")
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return errors.New("the http probe's path is not valid in a URL")
-	}
-	response, err := httpTransport.RoundTrip(request)
+// exchange sends request on a new connection, and passes the first maxResponseBytes of the response to check.
+func exchange(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration, request []byte, check func(*bufio.Reader, io.Writer) error) error {
+	c, err := dial(ctx, endpoint, timeout)
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
-		err = fmt.Errorf("%s returned HTTP status %d", address, response.StatusCode)
+	defer c.abort()
+	if err := c.sendRequest(request); err != nil {
+		return err
 	}
-	if response.StatusCode >= http.StatusInternalServerError { // the body of a client error often repeats path
-		return &OutputError{err, ReadOutput(response.Body)}
+	limited, reader := &io.LimitedReader{R: c, N: maxResponseBytes}, responseReaders.Get().(*bufio.Reader)
+	defer responseReaders.Put(reader)
+	reader.Reset(limited)
+	if err = check(reader, c); err != nil && limited.N == 0 {
+		return fmt.Errorf("the response headers exceeded %d bytes", maxResponseBytes)
 	}
 	return err
 }
 
-// CheckGRPC succeeds if the standard health service at address reports service as SERVING.
-func CheckGRPC(ctx context.Context, address netip.AddrPort, service string) error {
-	connection, err := grpc.NewClient("passthrough:///"+address.String(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialEndpoint))
+// CheckHTTP succeeds if a GET of path returns a status from 200 to 399. It follows no redirect.
+// Errors omit path, which may contain a secret.
+func CheckHTTP(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration, path string) error {
+	target, err := url.Parse("http://" + endpoint.String() + "/" + strings.TrimPrefix(path, "/"))
 	if err != nil {
+		return errors.New("the http probe's path is not valid in a URL")
+	}
+	request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Go-http-client/1.1\r\nConnection: close\r\n\r\n", target.RequestURI(), target.Host)
+	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, _ io.Writer) error {
+		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // that would read the whole body
+		for err == nil && response.StatusCode/100 == 1 && response.StatusCode != http.StatusSwitchingProtocols {
+			response, err = http.ReadResponse(reader, nil) //nolint:bodyclose // as above
+		}
+		if err != nil {
+			return err
+		}
+		if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
+			err = fmt.Errorf("%s returned HTTP status %d", endpoint, response.StatusCode)
+		}
+		if response.StatusCode >= http.StatusInternalServerError { // the body of a client error often repeats path
+			return &OutputError{err, ReadOutput(response.Body)}
+		}
 		return err
-	}
-	defer connection.Close()
-	response, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: service})
-	if err != nil {
-		return err
-	}
-	if status := response.GetStatus(); status != grpc_health_v1.HealthCheckResponse_SERVING {
-		return fmt.Errorf("%s returned gRPC health status %s", address, status)
-	}
-	return nil
+	})
 }

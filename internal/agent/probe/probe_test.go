@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -62,7 +63,7 @@ func TestHTTPProbeJudgesTheFirstResponseAndHidesThePath(t *testing.T) {
 		{"/starting", "HTTP status 503", strings.Repeat("x", maxOutputBytes)},
 		{"/large-header", "headers exceeded", ""}, {"/%zz", "not valid in a URL", ""}, {"/blocked", "context canceled", ""},
 	} {
-		err := CheckHTTP(ctx, getEndpoint(server.Listener), test.path+"?token=secret")
+		err := CheckHTTP(ctx, getEndpoint(server.Listener), time.Minute, test.path+"?token=secret")
 		expectResult(t, test.path, test.expected, err)
 		failure := &OutputError{}
 		errors.As(err, &failure)
@@ -79,20 +80,20 @@ func TestGRPCProbeRequiresTheStatusServing(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	for service, expected := range map[string]string{"": "<nil>", "replica": "NOT_SERVING", "unknown": "NotFound"} {
-		expectResult(t, service, expected, CheckGRPC(t.Context(), getEndpoint(listener), service))
+		expectResult(t, service, expected, CheckGRPC(t.Context(), getEndpoint(listener), time.Minute, service))
 	}
 }
 
 func TestListenerIsFoundWithItsOwnerUntilItCloses(t *testing.T) {
 	listener := listenOnLoopback(t)
 	endpoint := getEndpoint(listener)
-	expectResult(t, "open port", "<nil>", CheckTCP(t.Context(), endpoint))
+	expectResult(t, "open port", "<nil>", CheckTCP(t.Context(), endpoint, time.Minute))
 	inodes := ListListeners(t.Context(), endpoint)
 	if len(inodes) != 1 || !strings.HasPrefix(DescribeOwner(inodes[0]), fmt.Sprintf("process %d ", os.Getpid())) {
 		t.Errorf("ListListeners = %v, expected one socket of this process", inodes)
 	}
 	listener.Close()
-	expectResult(t, "closed port", "connection refused", CheckTCP(t.Context(), endpoint))
+	expectResult(t, "closed port", "connection refused", CheckTCP(t.Context(), endpoint, time.Minute))
 	if inodes := ListListeners(t.Context(), endpoint); len(inodes) != 0 {
 		t.Errorf("ListListeners = %v after Close, expected none", inodes)
 	}

@@ -19,9 +19,7 @@ func (a *attempt) checkPresentAddress(ctx context.Context) error {
 		return nil
 	}
 	if endpoints := a.listEndpoints(); len(endpoints) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, a.spec.Probe.Timeout)
-		defer cancel()
-		if probe.CheckTCP(ctx, endpoints[len(endpoints)-1]) == nil {
+		if probe.CheckTCP(ctx, endpoints[len(endpoints)-1], a.spec.Probe.Timeout) == nil {
 			return nil
 		}
 	}

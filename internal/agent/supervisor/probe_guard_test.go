@@ -111,7 +111,7 @@ func TestListenerOfAnotherInstancePassesNoProbe(t *testing.T) {
 	serverGrant := region.Grant{Instance: 1, Generation: 1}
 	m.Launch(serverGrant)
 	m.expectGrantPhases(serverGrant, region.PhaseRunning)
-	requireSuccess(t, probe.CheckTCP(t.Context(), endpoint))
+	requireSuccess(t, probe.CheckTCP(t.Context(), endpoint, time.Second))
 	m.Launch(firstGrant)
 	m.expectProbeFailure("cache/0 declares too")
 }

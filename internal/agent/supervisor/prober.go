@@ -186,27 +186,23 @@ func (a *attempt) probeOnce(ctx context.Context) error {
 }
 
 func (a *attempt) runDeclaredProbe(ctx context.Context) error {
-	settings := a.spec.Probe
-	if settings.Kind == manifest.ProbeExec {
-		return a.runExecProbe(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
-	defer cancel()
-	address := a.getProbeEndpoint()
+	settings, address := &a.spec.Probe, a.getProbeEndpoint()
 	switch settings.Kind {
+	case manifest.ProbeExec:
+		return a.runExecProbe(ctx)
 	case manifest.ProbeTCP:
-		return probe.CheckTCP(ctx, address)
+		return probe.CheckTCP(ctx, address, settings.Timeout)
 	case manifest.ProbeHTTP:
-		return probe.CheckHTTP(ctx, address, settings.Target)
+		return probe.CheckHTTP(ctx, address, settings.Timeout, settings.Target)
 	case manifest.ProbeGRPC:
-		return probe.CheckGRPC(ctx, address, settings.Target)
+		return probe.CheckGRPC(ctx, address, settings.Timeout, settings.Target)
 	case manifest.ProbeNotify, manifest.ProbeRunning:
 		if !a.record.IsStopWithdrawn {
 			return nil
 		} else if address.Port() == 0 {
 			return errStateUnknown
 		}
-		return probe.CheckTCP(ctx, address) // a failed stop_command may still have stopped it
+		return probe.CheckTCP(ctx, address, settings.Timeout) // a failed stop_command may still have stopped it
 	default:
 		return fmt.Errorf("unknown probe kind %q", settings.Kind)
 	}

@@ -83,7 +83,7 @@ func TestDefaultProbeUsesPortAndNoOrphanKeepsIt(t *testing.T) {
 		m.expectGrantPhases(grant, region.PhaseRunning)
 		killProcess(m.openPIDFile("pid"))
 		m.expectGrantPhases(grant, region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
-		if probe.CheckTCP(t.Context(), netip.AddrPortFrom(address, spec.Port)) == nil {
+		if probe.CheckTCP(t.Context(), netip.AddrPortFrom(address, spec.Port), time.Second) == nil {
 			t.Fatalf("port %d accepts connections after the exit of %v", spec.Port, grant)
 		}
 		requireSuccess(t, os.Remove(m.getDataPath("pid")))
