@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -61,13 +62,24 @@ func sampleProcesses(pids []int) (cpuTime time.Duration, isRunnable bool) {
 
 // CheckNotStopped fails if a signal has stopped the process. The kernel still accepts its connections.
 func CheckNotStopped(pid int) error {
-	if readProcessState(pid) == 'T' {
+	if isStopped(pid) {
 		return errors.New("a signal has stopped the main process")
 	}
 	return nil
 }
 
-// readProcessState returns the third field of /proc/PID/stat, or 0. It follows every probe, and readStat allocates 4 KB.
+// isStopped reads /proc only for a process that this one has not started. That takes 20 times as long.
+func isStopped(pid int) bool {
+	var event unix.Siginfo
+	// With WNOHANG it cannot block, so it need not wake the runtime's monitor thread.
+	_, _, errno := unix.RawSyscall6(unix.SYS_WAITID, unix.P_PID, uintptr(pid), uintptr(unsafe.Pointer(&event)), unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, 0, 0)
+	if errno != 0 {
+		return readProcessState(pid) == 'T'
+	}
+	return event.Signo != 0
+}
+
+// readProcessState returns the third field of /proc/PID/stat, or 0. Unlike readStat, it makes little garbage.
 func readProcessState(pid int) byte {
 	descriptor, err := unix.Open("/proc/"+strconv.Itoa(pid)+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
