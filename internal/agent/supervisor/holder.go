@@ -29,7 +29,7 @@ const (
 	holderVersion = 1                    // of the messages below
 	// holderIdleTimeout is how long the holder outlives the agent and all instances.
 	holderIdleTimeout = time.Minute
-	// holderHeartbeatInterval is the time between the empty notifyStates that show that the holder runs.
+	// holderHeartbeatInterval is the time between the holderHeartbeats.
 	holderHeartbeatInterval = 3 * time.Second
 )
 
@@ -51,12 +51,17 @@ type heldEntry struct {
 	Grant     heldGrant         `json:"grant,omitzero"`
 }
 
-// A holderGreeting is the holder's first line on a connection. Each later one is a notifyState.
+// A holderGreeting is the holder's first line on a connection. Each later one is a notifyState or a holderHeartbeat.
 // The notify socket accompanies it, so that unread messages outlive either process.
 type holderGreeting struct {
 	Version       int           `json:"version"`
 	Entries       []heldEntry   `json:"entries"`
 	Notifications []notifyState `json:"notifications"`
+}
+
+// A holderHeartbeat shows that the holder runs.
+type holderHeartbeat struct {
+	AreLogsSmall bool `json:"are_logs_small"` // no write since the previous heartbeat has left a log above maxLogBytes
 }
 
 type stateHolder struct {
@@ -65,6 +70,7 @@ type stateHolder struct {
 	entries       map[region.InstanceID]heldEntry
 	outputInodes  sync.Map // of the pipes that are being copied
 	outputCount   atomic.Int64
+	hasLargeLog   atomic.Bool
 }
 
 func init() {
@@ -124,7 +130,7 @@ func (h *stateHolder) serveAgent(connection *net.UnixConn) {
 		// A net.Conn completes one Write before it begins the next, so the lines do not interleave.
 		sender.Go(func() {
 			for clock.Sleep(ctx, holderHeartbeatInterval) {
-				_ = sendLine(connection, notifyState{}, nil) // a failure also ends the reader below
+				_ = sendLine(connection, holderHeartbeat{!h.hasLargeLog.Swap(false)}, nil) // a failure also ends the reader below
 			}
 		})
 		_ = h.notifications.queue.drain(ctx, func(state notifyState) error { return sendLine(connection, state, nil) })
@@ -181,7 +187,7 @@ func (h *stateHolder) startCopy(descriptor int, logPath string) {
 	h.outputCount.Add(1)
 	go func() {
 		reader := os.NewFile(uintptr(descriptor), "output")
-		copyOutput(reader, logPath)
+		copyOutput(reader, logPath, &h.hasLargeLog)
 		reader.Close()
 		h.outputInodes.Delete(inode)
 		h.outputCount.Add(-1)

@@ -33,8 +33,9 @@ type holderClient struct {
 	supervisor *Supervisor
 	states     *latestQueue[savedState]
 	outputs    chan outputRequest
-	connected  latch  // a holder has greeted this agent, and the notify socket is bound
-	socketName string // of the present holder
+	logChecks  chan struct{} // a log may need a rotation
+	connected  latch         // a holder has greeted this agent, and the notify socket is bound
+	socketName string        // of the present holder
 	notifyName atomic.Pointer[string]
 	// notifySocket is never read here. It keeps the messages that a dead holder has not read for the next one.
 	notifySocket interface {
@@ -57,7 +58,7 @@ type holderSession struct {
 }
 
 func newHolderClient(s *Supervisor) *holderClient {
-	c := &holderClient{supervisor: s, states: newLatestQueue[savedState](), outputs: make(chan outputRequest), connected: newLatch()}
+	c := &holderClient{supervisor: s, states: newLatestQueue[savedState](), outputs: make(chan outputRequest), logChecks: make(chan struct{}, 1), connected: newLatch()}
 	c.socketName = formatSocketName("holder", s.config.Identity)
 	c.notifyName.Store(new(formatSocketName("notify", s.config.Identity)))
 	return c
@@ -247,6 +248,7 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 		return err
 	}
 	c.connected.set()
+	c.requestLogCheck() // the heartbeat that asked for one may be lost
 	workers.Go(func() {
 		settingsOf := map[region.InstanceID]region.Generation{}
 		_ = c.states.drain(ctx, func(state savedState) error {
@@ -267,13 +269,20 @@ func (c *holderClient) serve(ctx context.Context, session *holderSession) error 
 		}
 	})
 	for {
-		var state notifyState
-		if err := session.decoder.Decode(&state); err != nil {
+		var line struct {
+			notifyState
+			holderHeartbeat
+		}
+		if err := session.decoder.Decode(&line); err != nil {
 			cancel(err)
 			return context.Cause(ctx)
 		}
 		silentCount.Store(0)
-		c.supervisor.applyNotification(state)
+		if line.notifyState != (notifyState{}) {
+			c.supervisor.applyNotification(line.notifyState)
+		} else if !line.AreLogsSmall {
+			c.requestLogCheck()
+		}
 	}
 }
 

@@ -5,16 +5,12 @@ import (
 	"io"
 	"os"
 	"strconv"
-	"time"
-
-	"lumen.example/lumen.git/internal/base/clock"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	maxLogBytes      = 8 << 20
-	logCheckInterval = 2 * time.Second
+	maxLogBytes = 8 << 20
 	// maxBlockBytes is a multiple of every file system's block size.
 	maxBlockBytes = 64 << 10
 	// offsetSuffix names the file that keeps the offsets of a log valid for the next agent.
@@ -23,13 +19,20 @@ const (
 
 // rotateLogs keeps the instances' logs within maxLogBytes until the supervisor closes.
 func (s *Supervisor) rotateLogs() {
-	for clock.SleepUntilTick(s.ctx, logCheckInterval) {
+	for awaitSignal(s.ctx, s.holder.logChecks) == nil {
 		for instance := range s.getSpecs() {
 			path := s.findLogPath(instance)
 			if err := s.rotateLog(path); err != nil {
 				s.config.Logger.Warn("cannot rotate the log of an instance", "error", err)
 			}
 		}
+	}
+}
+
+func (c *holderClient) requestLogCheck() {
+	select {
+	case c.logChecks <- struct{}{}:
+	default:
 	}
 }
 

@@ -3,7 +3,9 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -73,7 +75,7 @@ func reopenOutput(pids []int, inode uint64) *os.File {
 
 // copyOutput appends to the log until every writer has closed the pipe. It discards what it cannot
 // write, since a log is not worth an outage, and holds no file open that could prevent an unmount.
-func copyOutput(reader *os.File, logPath string) {
+func copyOutput(reader *os.File, logPath string, hasLargeLog *atomic.Bool) {
 	chunk := make([]byte, outputChunkBytes)
 	for {
 		length, err := reader.Read(chunk)
@@ -82,6 +84,9 @@ func copyOutput(reader *os.File, logPath string) {
 		}
 		if log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err == nil {
 			_, _ = log.Write(chunk[:length])
+			if size, _ := log.Seek(0, io.SeekCurrent); size > maxLogBytes {
+				hasLargeLog.Store(true)
+			}
 			log.Close()
 		}
 	}
