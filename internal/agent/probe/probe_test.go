@@ -49,7 +49,7 @@ func TestHTTPProbeJudgesTheFirstResponseAndHidesThePath(t *testing.T) {
 		case "/starting":
 			http.Error(writer, strings.Repeat("x", 2*maxOutputBytes), http.StatusServiceUnavailable)
 		case "/large-header":
-			writer.Header().Set("Padding", strings.Repeat("x", 2*maxResponseHeaderBytes))
+			writer.Header().Set("Padding", strings.Repeat("x", 2*maxResponseBytes))
 		case "/blocked":
 			cancel()
 			<-request.Context().Done()

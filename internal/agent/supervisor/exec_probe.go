@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/agent/probe"
+	"lumen.example/lumen.git/internal/base/clock"
 )
 
 const (
@@ -43,7 +44,7 @@ func (a *attempt) runExecProbe(ctx context.Context) error {
 }
 
 func (a *attempt) buildProbeCommand(ctx context.Context) (command, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(a.spec.Probe.Timeout, permitDuration))
+	ctx, cancel := clock.WithRunningTimeout(ctx, max(a.spec.Probe.Timeout, permitDuration))
 	defer cancel()
 	if err := a.awaitEarlierProbes(ctx); err != nil {
 		return command{}, err
@@ -57,8 +58,9 @@ func (a *attempt) runProbeCommand(ctx context.Context, probeCommand command, out
 	defer cancel(nil)
 	expire := func() { cancel(context.DeadlineExceeded) }
 	timeout := a.spec.Probe.Timeout
-	launchTimer := time.AfterFunc(max(timeout, minProbeLaunchTimeout), expire)
-	defer launchTimer.Stop()
+	launchCtx, cancelLaunch := clock.WithRunningTimeout(ctx, max(timeout, minProbeLaunchTimeout))
+	defer cancelLaunch()
+	stopLaunchTimeout := context.AfterFunc(launchCtx, expire)
 	probeCommand.noteWait = func(pid int) {
 		if stat, err := readStat(pid); err == nil && stat.State != "R" {
 			if timeout -= execPollInterval; timeout <= 0 {
@@ -69,7 +71,7 @@ func (a *attempt) runProbeCommand(ctx context.Context, probeCommand command, out
 	return a.runAuxiliary(ctx, probeCommand, func(ctx context.Context, c command, m marker) (*process, error) {
 		started, err := children.start(ctx, c, m, output)
 		if err == nil {
-			launchTimer.Stop()
+			stopLaunchTimeout()
 			go func() {
 				probe.AwaitExecTimeout(ctx, timeout, func() []int { return appendDescendants([]int{started.pid}) })
 				expire()

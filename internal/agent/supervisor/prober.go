@@ -29,7 +29,7 @@ const (
 type verdict struct {
 	failure     error // nil if the instance is ready
 	hasTimedOut bool  // a probe that began after start_timeout failed
-	// inconclusiveAt, if set, is the start of a failed probe other than the one that reaches failure_threshold.
+	// inconclusiveAt, if set, is when a failed probe was due, other than the one that reaches failure_threshold.
 	inconclusiveAt clock.Instant
 }
 
@@ -118,7 +118,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 	wasReady, hasSucceeded, failureCount := initial.WasReady, false, 0
 	var nextCountedAt clock.Instant
 	guard := portGuard{earlierListeners: initial.ForeignListeners}
-	for {
+	for dueAt := clock.Now(); ; {
 		probedAt := clock.Now()
 		err := a.checkReadiness(ctx, &guard, initial.PID)
 		if ctx.Err() != nil {
@@ -143,7 +143,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 			if failureCount++; failureCount == settings.FailureThreshold {
 				deliver(verdict{failure: err})
 			} else {
-				deliver(verdict{failure: err, inconclusiveAt: probedAt})
+				deliver(verdict{failure: err, inconclusiveAt: dueAt})
 			}
 		}
 		delay := computeProbeDelay(settings, err)
@@ -154,7 +154,7 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 			}
 			delay = min(delay, startDelay, timeoutAt.Sub(now))
 		}
-		if !clock.Sleep(ctx, delay) {
+		if dueAt = clock.Now().Add(delay); !clock.Sleep(ctx, delay) {
 			return
 		}
 	}

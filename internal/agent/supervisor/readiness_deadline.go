@@ -23,11 +23,11 @@ func (a *attempt) mayBeListed() bool {
 	return a.record.Phase.IsReady() || a.record.Phase == region.PhaseAdopted
 }
 
-// noteFailedProbe starts the deadline at the first of consecutive failures.
-func (a *attempt) noteFailedProbe(probedAt clock.Instant) {
+// noteFailedProbe starts the deadline when the first of consecutive failures was due, so a late agent does not extend it.
+func (a *attempt) noteFailedProbe(dueAt clock.Instant) {
 	if a.record.UnreadyAt == 0 && a.mayBeListed() {
 		settings := a.getProbeSource().spec.Probe
-		a.record.UnreadyAt = probedAt.Add(computeFailureDuration(settings, settings.FailureThreshold))
+		a.record.UnreadyAt = dueAt.Add(computeFailureDuration(settings, settings.FailureThreshold))
 		a.saveRecord()
 	}
 	a.isDeadlineTentative = false

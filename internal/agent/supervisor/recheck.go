@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
@@ -71,7 +72,7 @@ func (a *attempt) hasRepeatedProbe() bool {
 
 // probeAgain runs the one probe that decides a recheck.
 func (a *attempt) probeAgain(ctx context.Context, r record) error {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	ctx, cancel := clock.WithRunningTimeout(ctx, recheckTimeout)
 	defer cancel()
 	return a.checkReadiness(ctx, &portGuard{earlierListeners: r.ForeignListeners}, r.PID)
 }
