@@ -65,6 +65,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [From a ready dependency to a launch](launch-latency.md)
 - [The speed of one agent's lookups](lookup-speed.md)
 - [An agent's memory](agent-memory.md)
+- [What an idle agent costs](idle-agent.md)
 
 ## Operating
 

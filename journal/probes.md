@@ -43,3 +43,34 @@ would prove the same, but a child that is forked at that moment would hold the p
 
 Linux limits one variable to 128 KiB, which `LUMEN_PEERS` exceeds from about 6,000 members. A file in its place would change the interface of every group, for a size that no quorum system supports.
 The manifest is refused instead, as is any other argument or variable that `execve` would reject. `TestB8CheckRefusesWhatTheKernelCannotLaunch` compares the boundary with the kernel's; `check` used to pass.
+
+## The agent's delay failed probes
+
+A probe had a context with its `timeout`. After a pause of the agent, the expired context won against an answer that lay in the socket. Under starvation the withdrawals then add reports and deltas to the overload.
+Real, at `b72c9077`: script `agent/130` had 3 withdrawals of a healthy instance in 30 s, and has none now.
+
+**The rule: a probe times out only if the instance has had the whole timeout, and the kernel still has no answer.**
+
+| option | outcome |
+| --- | --- |
+| Ignore a failure while the agent's timers are late | A hung instance stays listed for as long as the starvation lasts. Not built. |
+| Count only the time in which the agent runs | An agent that runs for a tenth of the time finds a hang ten times later. Used only where no kernel state can decide: the launch of an `exec` probe, and the 3 s of a recheck, during which the machine is not listed. |
+| Ask the kernel | Chosen. The timeout starts when the kernel has the request, and one more `read` follows its end. |
+
+That needs a probe of one round trip. `net/http` and the gRPC client pass a request between goroutines, and the latter waits for the server's settings first, so both were replaced by one write.
+The handshake's share of the timeout comes from `TCP_INFO`, not from when the agent noticed it. An `exec` probe already counted its exit status whenever it had one.
+
+A late agent still begins its probes late. The deadline that bounds a hang therefore counts from when the first failed probe was due. It needs a real failure, so it withdraws no instance that passes each probe.
+
+## Probes held every source port
+
+Whoever closes first keeps the port for a minute. 150 loading instances cause 600 probes a second, and the range has 28,000 ports. Script `field/11` now peaks at 100 to 250 sockets in `TIME_WAIT` (real).
+
+| option | outcome |
+| --- | --- |
+| Wait for the server to close | A `tcp` probe's server waits for a request, and an HTTP server may ignore `Connection: close`. |
+| Keep connections open | It would not show that the instance still accepts any. |
+| `SO_LINGER` of 0 | The server's `read` fails with `ECONNRESET` where it returned an end of file, which ends a simple one. |
+| `TCP_LINGER2` of -1 | Chosen. The server reads an end of file, and the reset follows its acknowledgement. |
+
+A server that greets its clients and accepts late would still get `EPIPE`. So `tcp` probes close as before up to a rate that holds 2,200 ports.
