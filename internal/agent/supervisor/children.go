@@ -18,8 +18,9 @@ type childTable struct {
 	// mutex excludes reaping while a child is forked or children are listed: the kernel
 	// may skip an entry of the list if another is removed meanwhile.
 	mutex       sync.Mutex
-	started     map[int]bool // children that the holder of their handle reaps; the others are orphans
-	isSubreaper bool         // false on a kernel without CONFIG_PROC_CHILDREN
+	started     map[int]bool    // children that the holder of their handle reaps; the others are orphans
+	programs    []*childProgram // those that a child may still use
+	isSubreaper bool            // false on a kernel without CONFIG_PROC_CHILDREN
 }
 
 // children is global because SIGCHLD and the subreaper attribute are.

@@ -2,8 +2,10 @@ package supervisor
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -12,15 +14,21 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
-// syscall.ForkExec uses vfork: until the child's chdir and execve return, the caller's thread holds
-// its processor, and the next garbage collection stops the whole agent. This file forks a child with
-// its own memory instead, and waits for it on a socket (journal/launch-isolation.md).
+// syscall.ForkExec uses vfork: until the child's chdir and execve return, the caller's thread holds its processor, and the
+// next garbage collection stops the whole agent. A fork copies the page tables, and makes the agent fault on each page that
+// it then writes. So a child shares the agent's memory and runs beside it (journal/launch-cost.md). It has no stack and runs
+// no Go code: cloneAndInterpret follows a list of childSteps, and the child writes only to its childProgram.
 
 const (
-	// controlDescriptor is the child's end of that socket. The lower ones are the command's.
+	// controlDescriptor is the child's end of the socket on which it talks to its parent. The lower ones are the command's.
 	controlDescriptor = extraDescriptor + 1
 	signalCount       = 64
 	signalSetBytes    = signalCount / 8
+	statusNotExecuted = 127
+	// checkPermit is a childStep.number that fails if childProgram.now is after childProgram.permit.
+	checkPermit = -1
+	// anyResult is the childStep.minResult of a call that may fail.
+	anyResult = math.MinInt64
 )
 
 // A childStage is a step of the child before its command runs.
@@ -46,29 +54,30 @@ type childMessage struct {
 	Errno uint32
 }
 
-// A childCall is one system call of the child.
-type childCall struct {
-	stage     childStage
-	number    uintptr
-	arguments [3]uintptr
+// A childStep is one system call of the child. The next element of childProgram.steps follows it, unless it fails.
+type childStep struct {
+	number    int64
+	arguments [4]uintptr
+	// lastArgument, if above arguments[0], repeats the call for each first argument up to it.
+	lastArgument uintptr
+	minResult    int64 // a lower result is a failure, and the kernel returns -errno
+	failureIndex int64 // of the step that follows a failure
+	stage        childStage
 }
 
-// A childProgram holds all the memory that the child uses, since it can neither allocate nor grow its stack.
+// A childProgram holds all the memory that the child uses. It stays pinned until tryRelease succeeds.
 type childProgram struct {
-	descriptorCalls []childCall
-	setupCalls      []childCall
-	descriptorLimit uintptr
-	path            *byte
-	arguments       []*byte
-	environment     []*byte
-	pinner          runtime.Pinner // of what the calls name by address
-
-	defaultAction [4]uint64 // a struct sigaction for SIG_DFL
-	noSignals     uint64
-	message       childMessage
-	permit        clock.Instant
-	now           unix.Timespec
+	steps      []childStep
+	failure    childMessage // of the latest failed step
+	permit     clock.Instant
+	now        unix.Timespec
+	pidfd      int32
+	usesMemory int32 // the kernel clears it when the child executes or exits
+	pinner     runtime.Pinner
 }
+
+// cloneAndInterpret returns the PID of the child or -errno, and only in the parent. Signals must be blocked.
+func cloneAndInterpret(flags uintptr, program *childProgram) int
 
 // descriptorLimits holds the RLIMIT_NOFILE with which this process started, and the one to which Go has raised it.
 type descriptorLimits struct{ original, raised unix.Rlimit }
@@ -83,14 +92,45 @@ var getDescriptorLimits = sync.OnceValue(func() (limits descriptorLimits) {
 	return limits
 })
 
-func pinAddress[T any](pinner *runtime.Pinner, pointer *T) uintptr {
-	pinner.Pin(pointer)
+// hasCloseRange is false before Linux 5.9. The call fails with EINVAL for an empty range.
+var hasCloseRange = sync.OnceValue(func() bool { return errors.Is(unix.CloseRange(1, 0, 0), unix.EINVAL) })
+
+func pinAddress[T any](p *childProgram, pointer *T) uintptr {
+	p.pinner.Pin(pointer)
 	return uintptr(unsafe.Pointer(pointer))
 }
 
-// newChildProgram gives the child sources[n] as its descriptor n, and skips negative entries. The
-// others are above controlDescriptor. The caller unpins the result.
+// The steps that end a child come first, so that the others know their indexes.
+const (
+	reportIndex = iota
+	exitIndex
+	entryIndex
+)
+
+// addCall adds a step whose failure is reported to the parent. The result is valid until the next call.
+func (p *childProgram) addCall(stage childStage, number int64, arguments ...uintptr) *childStep {
+	step := childStep{number: number, failureIndex: reportIndex, stage: stage}
+	copy(step.arguments[:], arguments)
+	p.steps = append(p.steps, step)
+	return &p.steps[len(p.steps)-1]
+}
+
+// addLoop adds a call for each first argument up to lastArgument, and ignores its failures.
+func (p *childProgram) addLoop(lastArgument uintptr, number int64, arguments ...uintptr) {
+	step := p.addCall(0, number, arguments...)
+	step.lastArgument, step.minResult = lastArgument, anyResult
+}
+
+// addPermitRead ends the child if its parent has closed the socket.
+func (p *childProgram) addPermitRead() {
+	step := p.addCall(stagePermit, unix.SYS_READ, controlDescriptor, pinAddress(p, &p.permit), unsafe.Sizeof(p.permit))
+	step.minResult, step.failureIndex = int64(unsafe.Sizeof(p.permit)), exitIndex
+}
+
+// newChildProgram gives the child sources[n] as its descriptor n, and skips negative entries. The others are above
+// controlDescriptor. The child does nothing of note before it has read a first permit. The caller must fork it.
 func newChildProgram(c command, sources [controlDescriptor + 1]int) (*childProgram, error) {
+	const typicalStepCount = 24
 	path, pathErr := syscall.BytePtrFromString(c.path)
 	directory, directoryErr := syscall.BytePtrFromString(c.directory)
 	arguments, argumentsErr := syscall.SlicePtrFromStrings(c.arguments)
@@ -99,33 +139,52 @@ func newChildProgram(c command, sources [controlDescriptor + 1]int) (*childProgr
 		return nil, errors.New("command, env or working_directory contains a NUL byte")
 	}
 	limits := getDescriptorLimits()
-	p := &childProgram{path: path, arguments: arguments, environment: environment, descriptorLimit: uintptr(limits.raised.Cur)}
+	p := &childProgram{steps: make([]childStep, 0, typicalStepCount), usesMemory: 1}
+	p.addLoop(0, unix.SYS_WRITE, controlDescriptor, pinAddress(p, &p.failure), unsafe.Sizeof(p.failure))
+	p.addLoop(0, unix.SYS_EXIT_GROUP, statusNotExecuted)
+
 	for target, source := range sources {
 		flags := uintptr(0)
 		if target == controlDescriptor && c.wrappedPath == "" || source < 0 {
 			source, flags = sources[controlDescriptor], unix.O_CLOEXEC
 		}
-		p.descriptorCalls = append(p.descriptorCalls, childCall{stageDescriptors, unix.SYS_DUP3, [3]uintptr{uintptr(source), uintptr(target), flags}})
+		p.addCall(stageDescriptors, unix.SYS_DUP3, uintptr(source), uintptr(target), flags)
 	}
-	add := func(stage childStage, number, first, second, third uintptr) {
-		p.setupCalls = append(p.setupCalls, childCall{stage, number, [3]uintptr{first, second, third}})
+	// A child that blocks must not hold the agent's lock, listeners and connections.
+	if hasCloseRange() {
+		p.addCall(stageDescriptors, unix.SYS_CLOSE_RANGE, controlDescriptor+1, math.MaxUint32)
+	} else {
+		p.addLoop(uintptr(limits.raised.Cur), unix.SYS_CLOSE, controlDescriptor+1)
 	}
+	p.addPermitRead()
+
 	if !c.keepsSession {
-		add(stageSession, unix.SYS_SETSID, 0, 0, 0)
+		p.addCall(stageSession, unix.SYS_SETSID)
 	}
-	add(stageDescriptors, unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, pinAddress(&p.pinner, &limits.original))
+	p.addCall(stageDescriptors, unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, pinAddress(p, &limits.original))
 	if user := c.credential; user != nil {
 		groups := append([]uint32{0}, user.Groups...)[1:] // never nil
-		add(stageCredentials, unix.SYS_SETGROUPS, uintptr(len(groups)), pinAddress(&p.pinner, unsafe.SliceData(groups)), 0)
-		add(stageCredentials, unix.SYS_SETGID, uintptr(user.Gid), 0, 0)
-		add(stageCredentials, unix.SYS_SETUID, uintptr(user.Uid), 0, 0)
+		p.addCall(stageCredentials, unix.SYS_SETGROUPS, uintptr(len(groups)), pinAddress(p, unsafe.SliceData(groups)))
+		p.addCall(stageCredentials, unix.SYS_SETGID, uintptr(user.Gid))
+		p.addCall(stageCredentials, unix.SYS_SETUID, uintptr(user.Uid))
 	}
-	add(stageDirectory, unix.SYS_CHDIR, pinAddress(&p.pinner, directory), 0, 0)
+	p.addCall(stageDirectory, unix.SYS_CHDIR, pinAddress(p, directory))
+	// SIG_IGN discards a signal that is pending for the agent's process group. SIG_DFL follows.
+	for _, action := range []*[4]uint64{{1}, {0}} { // each a struct sigaction
+		p.addLoop(signalCount, unix.SYS_RT_SIGACTION, 1, pinAddress(p, action), 0, signalSetBytes)
+	}
+	p.addLoop(0, unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pinAddress(p, new(uint64)), 0, signalSetBytes)
+
+	requestIndex := int64(len(p.steps))
+	p.addLoop(0, unix.SYS_WRITE, controlDescriptor, pinAddress(p, &childMessage{Stage: stagePermit}), unsafe.Sizeof(p.failure))
+	p.addPermitRead()
+	p.addCall(stagePermit, unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, pinAddress(p, &p.now))
+	p.addCall(stagePermit, checkPermit).failureIndex = requestIndex
+	p.addCall(stageExec, unix.SYS_EXECVE, pinAddress(p, path), pinAddress(p, &arguments[0]), pinAddress(p, &environment[0]))
 	return p, nil
 }
 
-// fork returns at once. The child does nothing of note before it has read a first permit, and exits if
-// its parent closes the socket.
+// fork returns at once. The caller keeps p until tryRelease succeeds.
 func (p *childProgram) fork() (pid, pidfd int, err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -134,125 +193,20 @@ func (p *childProgram) fork() (pid, pidfd int, err error) {
 	for index := range all.Val {
 		all.Val[index] = ^all.Val[index]
 	}
-	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &original); err != nil {
-		return 0, 0, err
-	}
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &all, &original)  // cannot fail with valid arguments
 	defer unix.PthreadSigmask(unix.SIG_SETMASK, &original, nil) //nolint:errcheck // as the call above
-	var descriptor int32
-	result, errno := p.cloneAndRun(&descriptor)
-	if errno != 0 {
-		return 0, 0, errno
+	if pid = cloneAndInterpret(unix.CLONE_VM|unix.CLONE_PIDFD|unix.CLONE_CHILD_CLEARTID|uintptr(unix.SIGCHLD), p); pid < 0 {
+		p.usesMemory = 0
+		return 0, 0, syscall.Errno(-pid)
 	}
-	return int(result), int(descriptor), nil
+	return pid, int(p.pidfd), nil
 }
 
-// cloneAndRun returns only in the parent. It and its callees must not enter the runtime. They call no
-// deeper than RawSyscall6, so that their frames fit the nosplit limit also in a build without optimization.
-//
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (p *childProgram) cloneAndRun(pidfd *int32) (uintptr, syscall.Errno) {
-	pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, unix.CLONE_PIDFD|uintptr(unix.SIGCHLD), 0, uintptr(unsafe.Pointer(pidfd)), 0, 0, 0)
-	if pid != 0 || errno != 0 {
-		return pid, errno
+// tryRelease unpins p and returns true if no child uses it any longer.
+func (p *childProgram) tryRelease() bool {
+	if atomic.LoadInt32(&p.usesMemory) != 0 {
+		return false
 	}
-	if p.runCalls(p.descriptorCalls) {
-		p.closeDescriptors()
-		if p.readPermit() && p.runCalls(p.setupCalls) {
-			p.resetSignals()
-			p.message.Stage = stagePermit
-			for p.sendMessage(); p.readPermit() && p.tryExec(); {
-				p.sendMessage()
-			}
-		}
-	}
-	if p.message.Errno != 0 {
-		p.sendMessage()
-	}
-	for {
-		exitChild()
-	}
-}
-
-// runCalls returns false after a failure, which it stores in p.message.
-//
-//go:nosplit
-//go:norace
-func (p *childProgram) runCalls(calls []childCall) bool {
-	for index := range calls {
-		call := &calls[index]
-		if _, _, errno := syscall.RawSyscall6(call.number, call.arguments[0], call.arguments[1], call.arguments[2], 0, 0, 0); errno != 0 {
-			p.message = childMessage{call.stage, uint32(errno)}
-			return false
-		}
-	}
+	p.pinner.Unpin()
 	return true
-}
-
-// closeDescriptors keeps a child that blocks from holding the agent's lock, listeners and connections.
-//
-//go:nosplit
-//go:norace
-func (p *childProgram) closeDescriptors() {
-	if _, _, errno := syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, controlDescriptor+1, uintptr(^uint32(0)), 0, 0, 0, 0); errno != 0 {
-		for descriptor := uintptr(controlDescriptor + 1); descriptor < p.descriptorLimit; descriptor++ { // before Linux 5.9
-			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)
-		}
-	}
-}
-
-// resetSignals first ignores each signal, which discards one that is pending for the agent's process group.
-//
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (p *childProgram) resetSignals() {
-	for signal := uintptr(1); signal <= signalCount; signal++ {
-		for p.defaultAction[0] = 2; p.defaultAction[0] > 0; {
-			p.defaultAction[0]-- // SIG_IGN, then SIG_DFL
-			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGACTION, signal, uintptr(unsafe.Pointer(&p.defaultAction)), 0, signalSetBytes, 0, 0)
-		}
-	}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, uintptr(unsafe.Pointer(&p.noSignals)), 0, signalSetBytes, 0, 0)
-}
-
-// tryExec returns true if the permit has expired, and false after a failure, which it stores in p.message.
-//
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (p *childProgram) tryExec() (needsPermit bool) {
-	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&p.now)), 0, 0, 0, 0)
-	if clock.Instant(p.now.Sec*1e9+p.now.Nsec) > p.permit {
-		return true
-	}
-	_, _, errno := syscall.RawSyscall6(unix.SYS_EXECVE, uintptr(unsafe.Pointer(p.path)),
-		uintptr(unsafe.Pointer(&p.arguments[0])), uintptr(unsafe.Pointer(&p.environment[0])), 0, 0, 0)
-	p.message = childMessage{stageExec, uint32(errno)}
-	return false
-}
-
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (p *childProgram) sendMessage() {
-	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, controlDescriptor, uintptr(unsafe.Pointer(&p.message)), unsafe.Sizeof(p.message), 0, 0, 0)
-}
-
-// readPermit returns false if the parent has closed the socket.
-//
-//go:nosplit
-//go:norace
-//go:nocheckptr
-func (p *childProgram) readPermit() bool {
-	length, _, _ := syscall.RawSyscall6(unix.SYS_READ, controlDescriptor, uintptr(unsafe.Pointer(&p.permit)), unsafe.Sizeof(p.permit), 0, 0, 0)
-	return length == unsafe.Sizeof(p.permit)
-}
-
-//go:nosplit
-//go:norace
-func exitChild() {
-	const statusNotExecuted = 127
-	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, statusNotExecuted, 0, 0, 0, 0, 0)
 }

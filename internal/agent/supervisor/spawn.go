@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -110,9 +111,9 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 	if err != nil {
 		return nil, nil, err
 	}
-	defer program.pinner.Unpin()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.programs = append(slices.DeleteFunc(t.programs, (*childProgram).tryRelease), program)
 	pid, pidfd, err := program.fork()
 	if err != nil {
 		return nil, nil, err
