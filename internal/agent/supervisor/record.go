@@ -3,10 +3,12 @@ package supervisor
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -164,6 +166,10 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	if err != nil {
 		s.config.Logger.Warn("cannot read the state directory", "error", errors.Join(creationError, err))
 	}
+	damageLevel := slog.LevelDebug // a power cut tears the files of its boot
+	if saved, _ := s.config.readMachine(); saved.BootID == s.config.BootID {
+		damageLevel = slog.LevelWarn
+	}
 	records, formerStates := map[region.InstanceID]record{}, map[region.InstanceID]savedState{}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != recordSuffix {
@@ -175,7 +181,7 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 		} else if err != nil {
-			s.config.Logger.Warn("discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
+			s.config.Logger.Log(context.Background(), damageLevel, "discarding a damaged state file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		} else if r.BootID != s.config.BootID {
 			formerStates[r.Instance] = savedState{record: r}
 		} else if r.Identity == s.identity {

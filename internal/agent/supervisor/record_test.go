@@ -2,8 +2,10 @@ package supervisor
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -18,6 +20,31 @@ func TestStateFilesOfEarlierBootAreRemoved(t *testing.T) {
 	m.reopen()
 	if actual, err := os.ReadDir(filepath.Dir(paths.record)); len(actual) > 0 || err != nil {
 		t.Errorf("state files = %v, %v; expected none", actual, err)
+	}
+}
+
+func TestOnlyDamageWithinOneBootIsAWarning(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		nextBootID                     region.BootID
+		damagesMachine, expectsWarning bool
+	}{"restart": {"boot-1", false, true}, "reboot": {"boot-2", false, false}, "reboot with all files torn": {"boot-2", true, false}} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMachine(t, newShellSpec("true"))
+			m.reopen()
+			m.closeSupervisor()
+			requireSuccess(t, errors.Join(os.WriteFile(m.buildPaths(0).record, nil, fileMode), os.WriteFile(m.buildPaths(1).record, make([]byte, 400), fileMode)))
+			if testCase.damagesMachine {
+				requireSuccess(t, os.Truncate(m.settings.getSavedPath(), 0))
+			}
+			var log strings.Builder
+			m.settings.BootID, m.settings.Logger = testCase.nextBootID, slog.New(slog.NewTextHandler(&log, nil))
+			m.reopen()
+			m.closeSupervisor()
+			if actual := strings.Contains(log.String(), "damaged"); actual != testCase.expectsWarning {
+				t.Errorf("log = %q, expected a warning: %t", log.String(), testCase.expectsWarning)
+			}
+		})
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 // A savedConfig is the part of Config that a shutdown needs if the agent's plan or certificate is damaged.
@@ -13,6 +15,8 @@ type savedConfig struct {
 	Identity    string     `json:"identity"`
 	MachineName string     `json:"machine_name"`
 	Address     netip.Addr `json:"address"`
+	// BootID is saved before the first record of a boot, so it dates the records that are unreadable.
+	BootID region.BootID `json:"boot_id"`
 }
 
 func (c *Config) getSavedPath() string {
@@ -20,23 +24,29 @@ func (c *Config) getSavedPath() string {
 }
 
 func (c *Config) saveMachine() error {
-	encoded, _ := json.Marshal(savedConfig{c.Identity, c.MachineName, c.Address}) // plain data
+	encoded, _ := json.Marshal(savedConfig{c.Identity, c.MachineName, c.Address, c.BootID}) // plain data
 	return writeChecksummedLine(c.getSavedPath(), encoded)
 }
 
-// RestoreMachine sets Identity, MachineName and Address to those of the last Open in c.Directory.
-func (c *Config) RestoreMachine() error {
+func (c *Config) readMachine() (saved savedConfig, _ error) {
 	content, err := os.ReadFile(c.getSavedPath())
 	if err != nil {
-		return err
+		return saved, err
 	}
-	var saved savedConfig
 	if content, err = decodeChecksummedLine(content); err == nil {
 		err = json.Unmarshal(content, &saved)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", c.getSavedPath(), err)
+		return saved, fmt.Errorf("%s: %w", c.getSavedPath(), err)
 	}
-	c.Identity, c.MachineName, c.Address = saved.Identity, saved.MachineName, saved.Address
-	return nil
+	return saved, nil
+}
+
+// RestoreMachine sets Identity, MachineName and Address to those of the last Open in c.Directory.
+func (c *Config) RestoreMachine() error {
+	saved, err := c.readMachine()
+	if err == nil {
+		c.Identity, c.MachineName, c.Address = saved.Identity, saved.MachineName, saved.Address
+	}
+	return err
 }
