@@ -158,7 +158,8 @@ func decodeRecordJSON(encoded []byte) (record, error) {
 	return r, cmp.Or(diskformat.CheckVersion(r.Version, recordVersion), err)
 }
 
-// loadRecords returns the intact records of this identity and boot. It removes those that are damaged or of another boot.
+// loadRecords returns the intact records of this identity and boot. It removes those that are damaged, and those of
+// another boot that no launch will overwrite. To create a file costs several times as much as to overwrite it.
 func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	directory := filepath.Join(s.config.Directory, stateDirectoryName)
 	creationError := os.MkdirAll(directory, directoryMode)
@@ -190,7 +191,9 @@ func (s *Supervisor) loadRecords() (map[region.InstanceID]record, error) {
 	}
 	s.assignLegacyDirectories(formerStates, nil) // the upgrade may have taken effect with this boot
 	for instance := range formerStates {
-		s.buildPaths(instance).removeStateFiles()
+		if _, isPlanned := s.getSpecs()[instance]; !isPlanned || instance.IsReplacement() {
+			s.buildPaths(instance).removeStateFiles()
+		}
 	}
 	return records, nil
 }

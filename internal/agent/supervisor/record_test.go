@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 func TestStateFilesOfEarlierBootAreRemoved(t *testing.T) {
@@ -21,6 +22,28 @@ func TestStateFilesOfEarlierBootAreRemoved(t *testing.T) {
 	if actual, err := os.ReadDir(filepath.Dir(paths.record)); len(actual) > 0 || err != nil {
 		t.Errorf("state files = %v, %v; expected none", actual, err)
 	}
+}
+
+func TestSuccessOfEarlierBootIsOverwritten(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec("test ! -e fails")
+	spec.Type = manifest.TypeOneshot
+	m := launchOne(t, spec)
+	m.expectPhases(region.PhaseCompleted)
+	m.createFile("fails")
+	for range 2 { // the first Open of a boot, and a later one
+		m.closeSupervisor()
+		requireSuccess(t, KillAll(m.settings.Identity))
+		m.settings.BootID = "boot-2"
+		if actual := m.reopen(); len(actual) > 0 {
+			t.Fatalf("inventory after a reboot = %v, expected none", actual)
+		}
+	}
+	m.Launch(firstGrant)
+	m.expectPhases(region.PhaseExited)
+	m.closeSupervisor()
+	requireSuccess(t, KillAll(m.settings.Identity))
+	m.reopenExpecting(region.PhaseExited)
 }
 
 func TestOnlyDamageWithinOneBootIsAWarning(t *testing.T) {
