@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -236,8 +235,8 @@ func (a *attempt) isRecordedProcess(pid int) (bool, error) {
 // findMainProcess returns the oldest session leader among pids that is not known to be a
 // descendant, or the zero value. It skips exiting processes: one may be a child that the
 // previous agent never permitted to run.
-func findMainProcess(pids []int) (procfs.ProcStat, error) {
-	var oldest procfs.ProcStat
+func findMainProcess(pids []int) (processStat, error) {
+	var oldest processStat
 	for _, pid := range pids {
 		stat, err := readStat(pid)
 		if err != nil && !isGone(err) {

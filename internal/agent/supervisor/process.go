@@ -1,13 +1,16 @@
 package supervisor
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -87,12 +90,39 @@ func closeProcesses(processes []*process) {
 	}
 }
 
-func readStat(pid int) (procfs.ProcStat, error) {
-	entry, err := procfs.NewProc(pid)
+// A processStat holds fields of /proc/PID/stat.
+type processStat struct {
+	PID, PPID, Session int
+	State              string
+	Flags, Starttime   uint64
+}
+
+// readStat is on the path of every launch, where the procfs package takes three times as long.
+func readStat(pid int) (processStat, error) {
+	const stateField, parentField, sessionField, flagsField, startField = 0, 1, 3, 6, 19 // after the name
+	path := "/proc/" + strconv.Itoa(pid) + "/stat"
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return procfs.ProcStat{}, err
+		return processStat{}, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	return entry.Stat()
+	defer unix.Close(descriptor)
+	var buffer [512]byte // the fields up to startField fit
+	length, err := unix.Read(descriptor, buffer[:])
+	if err != nil {
+		return processStat{}, &fs.PathError{Op: "read", Path: path, Err: err}
+	}
+	fields := strings.SplitN(strings.TrimSpace(string(buffer[bytes.LastIndexByte(buffer[:length], ')')+1:length])), " ", startField+2)
+	if len(fields) <= startField {
+		return processStat{}, fmt.Errorf("%s has %d fields after the name, expected more than %d", path, len(fields), startField)
+	}
+	parseField := func(index int) int64 {
+		value, _ := strconv.ParseInt(fields[index], 10, 64) // the kernel has formatted it
+		return value
+	}
+	return processStat{
+		PID: pid, PPID: int(parseField(parentField)), Session: int(parseField(sessionField)),
+		State: fields[stateField], Flags: uint64(parseField(flagsField)), Starttime: uint64(parseField(startField)),
+	}, nil
 }
 
 // readSessionID returns -1 if pid does not exist.
