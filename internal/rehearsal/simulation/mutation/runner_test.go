@@ -49,8 +49,7 @@ const secondGuard = "second_guard"
 const explicitCase = "case"
 
 // unoptimizedBuild nearly halves the time of a mutation whose test is short, because most of it is compilation.
-// The supervisor is exempt: unoptimized, its code between fork and exec exceeds the limit of a nosplit stack.
-var unoptimizedBuild = []string{"-gcflags=lumen.example/lumen.git/internal/...=-N -l -dwarf=false", "-gcflags=lumen.example/lumen.git/internal/agent/supervisor/...=-dwarf=false"}
+var unoptimizedBuild = []string{"-gcflags=lumen.example/lumen.git/internal/...=-N -l -dwarf=false"}
 
 const simulationPackage = "rehearsal/simulation/protocolsim"
 
