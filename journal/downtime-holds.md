@@ -26,6 +26,27 @@ The ledger keeps 4 bytes for each instance, and only from a handover until the o
 
 One exemption is a risk: a primary that goes down after its coordination service, and is then failed over, is not held.
 
+## The last minute
+
+A primary that was retired 45 s before a power cut started again (`field/13`). The minute served two purposes: it kept ordinary restarts out of `status`, and it outlasted the outage's own effects. Only the second matters once the outage has come.
+
+| option | flaw |
+| --- | --- |
+| A delay of 5 s for every hold | Each restart in standby becomes a hold, a warning and a failing `doctor`. Racks that lose power 10 s apart hold each other's instances. |
+| At the arming, compare the start of the downtime with the machine's suspension | A cold term start suspends all machines at a ledger time that says nothing about the cut, as above. |
+| Mark the downtime if its machine is still confirmed 5 s later | That infers a heartbeat from a missing suspension, which lag or a larger `--machine-timeout` delays. |
+| **The review states the longest silence of a confirmed machine. The ledger marks each reported downtime that began before it, and holds the marked ones when standby ends** | Chosen. It costs one more bit of the 4 bytes, which leaves 17 years of ledger time. |
+
+Waiting for all machines, and not only the instance's own, means that a dependency's dead machine is suspended before the mark, and so excuses its dependent.
+
+An orderly shutdown also stops instances while their agents report, and the drain rule needs 10 instances. Two facts tell it from a retirement:
+
+- Agents have reported the end of over half of the probed instances. That covers a script that stops the services and then lets the battery run out.
+- The machine's agent was told to exit. It stores that in a link, and registers with it in the next boot. The arming can precede that registration, so the hold is provisional until then: it is safe first, and released later.
+
+What remains: a primary that is retired within a minute before an orderly shutdown of its machine looks like one that the shutdown stopped, and so does a machine that dies within a minute before the others.
+The price: an instance that the normal scheduler was restarting at the cut, and that had been down for 5 s, is held. Nothing tells it from a retired one.
+
 ## Cost
 
 Real, on a loaded 32-core machine, with 2.1 million instances (`go test ./internal/server/control -run '^$' -bench DowntimeReviews -benchtime 1x`). A review takes 1 ms, the first one 25 to 108 ms, and one

@@ -41,8 +41,9 @@ type CoreConfig struct {
 	RecordsPreparations bool
 	// HasPassedGate means that the machine's gate has opened in this boot.
 	HasPassedGate bool
-	// HasOutlivedContact is as in ledger.Registration.
+	// HasOutlivedContact and StoppedBootID are as in ledger.Registration.
 	HasOutlivedContact bool
+	StoppedBootID      region.BootID
 	// AssumesCallers stands for a lumen wait that always waits for each declared gated instance.
 	AssumesCallers bool
 	// Speed scales the durations of the manifest. 0 means 1.
@@ -367,7 +368,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Inventory:     c.listStates(c.listHosted()),
 			HasPassedGate: c.config.HasPassedGate,
 
-			HasOutlivedContact: c.config.HasOutlivedContact,
+			HasOutlivedContact: c.config.HasOutlivedContact, StoppedBootID: c.config.StoppedBootID,
 		})
 	}
 }

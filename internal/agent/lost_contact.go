@@ -1,11 +1,8 @@
 package agent
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/ledger"
@@ -45,24 +42,5 @@ func (p *process) followContact(now clock.Instant, core *Core) {
 		return
 	}
 	isMarked := p.contact.isMarked
-	p.plans.disk.add(func() {
-		if err := p.storeLostContact(isMarked); err != nil {
-			p.Logger.Warn("loss of contact not stored", "error", err)
-		}
-	})
-}
-
-func (p *process) storeLostContact(isMarked bool) error {
-	path := filepath.Join(p.Directory, lostContactMarker)
-	if !isMarked {
-		return os.RemoveAll(path)
-	}
-	if err := renameio.Symlink(string(p.BootID), path); err != nil || p.plans.store.SkipsSync {
-		return err
-	}
-	directory, err := os.Open(p.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	p.plans.disk.add(func() { p.storeBootMarker(lostContactMarker, isMarked) })
 }

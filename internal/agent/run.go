@@ -133,6 +133,7 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
+	p.storeBootMarker(stoppedMarker, true)
 	return nil
 }
 
@@ -216,7 +217,7 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts, FirstReadyTimes: firstReadyTimes,
-		HasOutlivedContact: p.loadLostContact(), UnreadyTimeouts: unreadyTimeouts,
+		HasOutlivedContact: p.loadLostContact(), StoppedBootID: p.loadStoppedBoot(), UnreadyTimeouts: unreadyTimeouts,
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address

@@ -41,7 +41,9 @@ type Batch struct {
 	ArmsAfterOutage bool
 	Gates           GateCommands
 	// HoldDelay, if not 0, reviews the downtimes in standby and holds the instances that have been down for so long.
-	HoldDelay      time.Duration
+	HoldDelay time.Duration
+	// MaxSilence accompanies HoldDelay: the leader has heard every confirmed machine within this time.
+	MaxSilence     time.Duration
 	Generation     region.Generation // raises the generation to this value
 	Durations      []StartDuration
 	FailureResets  []region.InstanceID // their counts of failed attempts become 0
@@ -187,7 +189,7 @@ func (s *State) applyDecisions(batch *Batch) {
 	}
 	s.settleOwners()
 	s.applyGateCommands(batch.Gates)
-	s.followDowntimes(batch.HoldDelay)
+	s.followDowntimes(batch)
 	s.releaseTakeovers()
 	s.advanceStops()
 	if batch.Generation > s.generation {

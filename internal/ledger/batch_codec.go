@@ -36,6 +36,7 @@ func (b *Batch) Encode() []byte {
 		SyncUpdates:       column.Map(b.SyncUpdates, encodeSyncUpdate),
 		ArmsAfterOutage:   b.ArmsAfterOutage,
 		HoldDelay:         int64(b.HoldDelay),
+		MaxSilence:        int64(b.MaxSilence),
 		Generation:        uint32(b.Generation),
 		Durations:         encodeDurations(b.Durations),
 		FailureResets:     column.Convert[uint32](b.FailureResets),
@@ -113,7 +114,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		batch.Confirmations = append(batch.Confirmations,
 			Confirmation{region.MachineID(machine), region.LedgerIndex(message.ConfirmedIndexes[i])})
 	}
-	batch.ArmsAfterOutage, batch.HoldDelay = message.ArmsAfterOutage, time.Duration(message.HoldDelay)
+	batch.ArmsAfterOutage, batch.HoldDelay, batch.MaxSilence = message.ArmsAfterOutage, time.Duration(message.HoldDelay), time.Duration(message.MaxSilence)
 	batch.TrustChanges = column.Map(message.TrustChanges, decodeTrustChange)
 	batch.SyncUpdates = column.Map(message.SyncUpdates, decodeSyncUpdate)
 	for _, encoded := range message.Controls {

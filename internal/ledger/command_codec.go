@@ -70,6 +70,7 @@ func EncodeRegistrations(registrations []Registration) []*lumenpb.Registration {
 			HasPassedGate: registration.HasPassedGate,
 
 			HasOutlivedContact: registration.HasOutlivedContact,
+			StoppedBootId:      string(registration.StoppedBootID),
 		}
 	})
 }
@@ -78,9 +79,10 @@ func EncodeRegistrations(registrations []Registration) []*lumenpb.Registration {
 func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]Registration, error) {
 	var registrations []Registration
 	for _, message := range messages {
-		if int(message.Machine) >= machineCount || len(message.BootId) > maxBootIDLength {
+		bootIDLength := max(len(message.BootId), len(message.StoppedBootId))
+		if int(message.Machine) >= machineCount || bootIDLength > maxBootIDLength {
 			return nil, fmt.Errorf("decode registration: machine %d of %d, or boot ID of %d bytes, is out of range",
-				message.Machine, machineCount, len(message.BootId))
+				message.Machine, machineCount, bootIDLength)
 		}
 		inventory, err := DecodeInstanceStates(message.Inventory)
 		if err != nil {
@@ -95,6 +97,7 @@ func DecodeRegistrations(messages []*lumenpb.Registration, machineCount int) ([]
 			HasPassedGate: message.HasPassedGate,
 
 			HasOutlivedContact: message.HasOutlivedContact,
+			StoppedBootID:      region.BootID(message.StoppedBootId),
 		})
 	}
 	return registrations, nil

@@ -22,16 +22,28 @@ type downtime uint32
 const (
 	// downtimeExempt marks a downtime that leads to no hold.
 	downtimeExempt downtime = 1 << 31
+	// downtimeKindMask covers one of the following kinds, or 0 for a downtime that began without a report or before Version4.
+	downtimeKindMask downtime = 3 << 29
+	// downtimeReported marks an instance whose agent reported that it went down.
+	downtimeReported downtime = 1 << 29
 	// downtimeUnseen marks an instance that was already down at the handover, or when the plan added it.
-	downtimeUnseen downtime = 1 << 30
+	downtimeUnseen downtime = 2 << 29
+	// downtimeOutlived is downtimeReported once the instance's machine has been heard afterwards (downtime_outlived.go).
+	downtimeOutlived downtime = 3 << 29
 )
 
-func (d downtime) isUnseen() bool { return d&downtimeUnseen != 0 }
+func (d downtime) getKind() downtime { return d & downtimeKindMask }
+
+func (d downtime) replaceKind(kind downtime) downtime { return d&^downtimeKindMask | kind }
+
+func (d downtime) isUnseen() bool { return d.getKind() == downtimeUnseen }
+
+func (d downtime) isReported() bool { return d&downtimeReported != 0 }
 
 func (d downtime) isPending() bool { return d != 0 && d&downtimeExempt == 0 }
 
 func (d downtime) getStart() time.Duration {
-	return time.Duration(d&^(downtimeExempt|downtimeUnseen)) * time.Second
+	return time.Duration(d&^(downtimeExempt|downtimeKindMask)) * time.Second
 }
 
 // downtimeRecords follows the instances from the first review in standby until the outage (journal/downtime-holds.md).
@@ -69,15 +81,18 @@ func (s *State) isDown(id region.InstanceID) bool {
 }
 
 // followDowntimes follows all of an entry's changes to machines and to the mode.
-func (s *State) followDowntimes(holdDelay time.Duration) {
+func (s *State) followDowntimes(batch *Batch) {
 	if s.downtime.downtimes != nil || s.downtimeHoldCount > 0 {
 		s.updateDowntimes(s.listChangedInstances)
 		if len(s.changes.Confirmations) > 0 {
 			s.requestReview() // an outage may have ended
 		}
 	}
-	if holdDelay > 0 && s.followsDowntimes() {
-		s.reviewDowntimes(holdDelay)
+	if len(batch.Registrations)+len(s.changes.Confirmations) > 0 {
+		s.settleProvisionalHolds()
+	}
+	if batch.HoldDelay > 0 && s.followsDowntimes() {
+		s.reviewDowntimes(batch.HoldDelay, s.Time()-batch.MaxSilence)
 	}
 }
 
@@ -122,6 +137,9 @@ func (s *State) updateDowntimes(instances iter.Seq[region.InstanceID]) {
 		default:
 			begun = append(begun, id)
 		}
+	}
+	if !now.isUnseen() && s.HasRules(Version4) {
+		now |= downtimeReported
 	}
 	for _, id := range begun {
 		records.downtimes[id] = now

@@ -31,8 +31,8 @@ func (s *State) requestReview() {
 }
 
 // reviewDowntimes holds each instance that has been down for holdDelay, unless it is part of a drain.
-// Holds are placed in standby, because the ledger cannot date an outage that stops it too.
-func (s *State) reviewDowntimes(holdDelay time.Duration) {
+// Holds are placed in standby, because the ledger cannot date an outage that stops it too. Every confirmed machine was heard after heardTime.
+func (s *State) reviewDowntimes(holdDelay, heardTime time.Duration) {
 	records := &s.downtime
 	records.holdDelay = holdDelay
 	if records.reviewTime == 0 {
@@ -45,7 +45,7 @@ func (s *State) reviewDowntimes(holdDelay time.Duration) {
 	isInSeenDrain := s.findDrains(slices.DeleteFunc(slices.Clone(due), func(id region.InstanceID) bool { return records.downtimes[id].isUnseen() }))
 	for _, id := range due {
 		switch recorded := records.downtimes[id]; {
-		case !recorded.isPending() || s.plan.GetService(id).Replace == manifest.ReplaceAlways || s.IsGated(id):
+		case !s.mayLeadToHold(id):
 		case isOutage && (!s.isProbed(id) || recorded.getStart()+holdDelay <= records.lastReviewTime):
 		case recorded.isUnseen() && isInDrain[recorded.getStart()]:
 		case isInSeenDrain[recorded.getStart()]:
@@ -56,10 +56,17 @@ func (s *State) reviewDowntimes(holdDelay time.Duration) {
 			s.setDowntimeHold(id, true)
 		}
 	}
+	if !isOutage && s.HasRules(Version4) {
+		s.markOutlivedDowntimes(heardTime, dependencies)
+	}
 	records.lastReviewTime = s.Time()
 	if records.reviewTime == noReview && !s.isStandby {
 		*records = downtimeRecords{}
 	}
+}
+
+func (s *State) mayLeadToHold(id region.InstanceID) bool {
+	return s.downtime.downtimes[id].isPending() && s.plan.GetService(id).Replace != manifest.ReplaceAlways && !s.IsGated(id)
 }
 
 // scheduleReview sets the time of the next review, and returns the instances that have been down for the hold delay.
@@ -124,6 +131,7 @@ func (s *State) findDrains(due []region.InstanceID) map[time.Duration]bool {
 
 // applyArm begins no further downtime. One that has begun in standby can still lead to a hold.
 func (s *State) applyArm(*Control) {
+	s.holdOutlivedDowntimes()
 	s.setStandby(false)
 	s.requestReview()
 }

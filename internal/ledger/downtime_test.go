@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,16 +74,24 @@ func (l testLedger) expectHolds(expected string) {
 }
 
 // rebootRegion is a power cut that the ledger nodes share. They wait for the machines for bootDuration.
-func (l testLedger) rebootRegion(bootDuration time.Duration) {
+func (l testLedger) rebootRegion(bootDuration time.Duration, shutDownMachines ...region.MachineID) {
 	l.applyBatch(Batch{TermStart: TermStartCold})
 	l.passTime(bootDuration)
 	for id := range region.MachineID(len(l.machines)) {
-		l.registerAgent(id, region.BootID(fmt.Sprint(l.index)))
+		l.rebootMachine(id, slices.Contains(shutDownMachines, id))
 		l.applyBatch(Batch{ArmsAfterOutage: true, Reports: []Report{{Machine: id, Registration: l.machines[id].Registration, Sequence: 1, IsAtGate: true}}})
 	}
 	l.hearAllMachines()
 	l.raiseGeneration()
 	l.passTime(time.Hour)
+}
+
+func (l testLedger) rebootMachine(id region.MachineID, wasShutDown bool) {
+	registration := Registration{Machine: id, Previous: l.machines[id].Registration, BootID: region.BootID(fmt.Sprint(l.index)), Nonce: region.Nonce(l.index)}
+	if wasShutDown {
+		registration.StoppedBootID = l.machines[id].BootID
+	}
+	l.applyBatch(Batch{Registrations: []Registration{registration}})
 }
 
 func listShards(first, end int) (names string) {
@@ -105,8 +114,12 @@ func TestD1HoldsWhatWentDownInStandby(t *testing.T) {
 			l.passTime(62 * time.Second)
 		}, "db/0"},
 		"the last minute": {func(l testLedger) {
+			l.reportDown("db/0 web/0")
+			l.passTime(5 * time.Second)
+		}, "db/0"},
+		"before the machine is heard again": {func(l testLedger) {
 			l.reportDown("db/0")
-			l.passTime(59 * time.Second)
+			l.passTime(4 * time.Second)
 		}, ""},
 		"not continuously": {func(l testLedger) {
 			l.reportDown("db/0")
@@ -114,6 +127,8 @@ func TestD1HoldsWhatWentDownInStandby(t *testing.T) {
 			l.reportPhase("db/0", region.PhaseObserved)
 			l.reportDown("db/0")
 			l.passTime(50 * time.Second)
+			l.expectHolds("")
+			l.reportPhase("db/0", region.PhaseObserved)
 		}, ""},
 		"seen again": {func(l testLedger) {
 			l.reportDown("db/0")

@@ -96,7 +96,7 @@ func (s *State) checkExcludedServices() error {
 func (s *State) applyHandover(control *Control) {
 	s.applyStart(&Control{Action: ActionStart, IncludesHandedOver: control.IncludesHandedOver})
 	if !s.isStandby {
-		s.downtime = downtimeRecords{}
+		s.downtime, s.provisionalHolds = downtimeRecords{}, nil
 	}
 	if control.IsAutomatic {
 		s.automaticHandoverIndex = s.index
@@ -139,6 +139,7 @@ func (s *State) showsEarlierHandover() bool {
 
 func (s *State) applyAutomaticArm() {
 	if s.suspectsOutage() {
+		s.holdOutlivedDowntimes()
 		s.setStandby(false)
 		s.downtime = downtimeRecords{}
 		s.recordEvent(Event{Action: ActionArm.String(), Target: target.Region.String(), Attribution: Attribution{

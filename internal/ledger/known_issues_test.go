@@ -2,20 +2,11 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
-
-func TestKnownRetirementInTheLastMinuteIsNotHeld(t *testing.T) {
-	l := newStandbyLedger(t)
-	l.reportDown("db/0")
-	l.passTime(30 * time.Second)
-	l.rebootRegion(time.Minute)
-	testsupport.ExpectKnownIssue(t, !l.getRecord("db/0").HasGrantHold(), "a recovery starts an instance that went down 30 s before the outage")
-}
 
 func TestKnownOutageEndsTheStopOfAPartitionedMachine(t *testing.T) {
 	l := newRunningLedger(t, lifetimeRegion)

@@ -45,9 +45,9 @@ func drawBatch(t *rapid.T, s *State) *Batch {
 		}
 		switch nonce := region.Nonce(s.index); {
 		case isDrawn(20):
-			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID + "+", nonce, nil, false, false})
+			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID + "+", nonce, nil, false, false, ""})
 		case isDrawn(20):
-			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID, nonce, states, false, false})
+			batch.Registrations = append(batch.Registrations, Registration{id, machine.Registration, machine.BootID, nonce, states, false, false, ""})
 		case isDrawn(20):
 			batch.Suspensions = append(batch.Suspensions, id)
 		case isDrawn(5):
@@ -148,7 +148,7 @@ func TestDataOfAnotherPlanIsRefused(t *testing.T) {
 func FuzzApplyEntry(f *testing.F) {
 	l := newRunningLedger(f, mixedRegion)
 	f.Add((&Batch{
-		Registrations: []Registration{{m2, 3, "second", 9, []region.InstanceState{l.buildState("db/1", region.PhaseAdopted)}, false, true}},
+		Registrations: []Registration{{m2, 3, "second", 9, []region.InstanceState{l.buildState("db/1", region.PhaseAdopted)}, false, true, "first"}},
 		Reports:       []Report{l.buildReport("db/0", region.PhaseRunning)},
 		Waivers:       []Waiver{{1, WaivedByTimeout}},
 		Wave:          Wave{1, []region.InstanceID{0, 2, 3}},

@@ -99,6 +99,7 @@ func (s *Snapshot) keepFormerCharges(compiled *plan.Plan, lost *State) {
 func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot {
 	s.isPaused = s.isPaused || lost.HasPauseOrStop() || lost.hasDormantStop() // A machine may have rebooted since the stop.
 	s.hasHandedOver = s.hasHandedOver || lost.showsEarlierHandover()
+	retired := lost.listRetiredInstances()
 	for machine := range region.MachineID(len(lost.machines)) {
 		if !compiled.HasMachine(machine, lost.plan.Machines[machine].Name) {
 			continue
@@ -107,7 +108,8 @@ func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot 
 			s.machines[machine].Owner = OwnerScheduler
 		}
 		for _, id := range lost.plan.ListHostedInstances(machine) {
-			s.keepLastingHolds(compiled, lost, id)
+			_, isRetired := slices.BinarySearch(retired, id)
+			s.keepLastingHolds(compiled, lost, id, isRetired)
 		}
 	}
 	for machine := range region.MachineID(len(s.machines)) {
@@ -118,12 +120,12 @@ func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot 
 	return s
 }
 
-func (s *Snapshot) keepLastingHolds(compiled *plan.Plan, lost *State, id region.InstanceID) {
+func (s *Snapshot) keepLastingHolds(compiled *plan.Plan, lost *State, id region.InstanceID, isRetired bool) {
 	record, placement, isSame := lost.instances[id], lost.plan.Instances[id], compiled.HasSameInstance(lost.plan, id)
 	if isSame && record.AwaitsPredecessor() {
 		s.holdTakeover(id)
 	}
-	if !record.IsHeldAfterDowntime() {
+	if !record.IsHeldAfterDowntime() && !isRetired {
 		return
 	}
 	if isSame {

@@ -18,7 +18,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 			"replaced by a pause":                "stopRecords",
 			"may be outdated and permits starts": "waivers waivedMachines lowered",
 			"belongs to the new epoch":           "index term termIndex generation version recentWaivers formerWaivers",
-			"ends with standby":                  "isStandby downtime automaticHandoverIndex",
+			"ends with standby":                  "isStandby downtime provisionalHolds automaticHandoverIndex",
 			"reported after the registration":    "unplannedCallers",
 		},
 		reflect.TypeFor[Machine](): {

@@ -16,6 +16,8 @@ type Registration struct {
 	HasPassedGate bool
 	// HasOutlivedContact means that an earlier boot kept running for over FeedOutageWindow after its last contact with the ledger.
 	HasOutlivedContact bool
+	// StoppedBootID is the boot in which the machine's last agent was told to exit, as in an orderly shutdown, if it was.
+	StoppedBootID region.BootID
 }
 
 // AcceptsRegistration reports whether a registration would replace its machine's current one.
@@ -44,6 +46,9 @@ func (s *State) applyRegistration(registration *Registration) {
 		// The message may be older than another power cut, so the machine has yet to be heard.
 		s.suspendMachine(registration.Machine)
 		machine.noteNewBoot(registration.HasOutlivedContact && s.HasRules(Version3))
+		if machine.BootID != "" && machine.BootID == registration.StoppedBootID {
+			s.excuseShutdown(registration.Machine)
+		}
 		formerBootIndex := machine.BootIndex
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		s.setUnpowered(registration.Machine, false)

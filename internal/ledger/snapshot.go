@@ -51,6 +51,7 @@ func (s *Snapshot) Encode() []byte {
 		ReviewTime:          int64(s.downtime.reviewTime),
 		LastReviewTime:      int64(s.downtime.lastReviewTime),
 		Takeovers:           column.Convert[uint32](s.takeovers),
+		ProvisionalHolds:    column.Convert[uint32](s.provisionalHolds),
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
@@ -97,7 +98,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		len(message.WaiverCauses) != len(compiled.Edges) || len(message.Stops.GetInstanceIndexes()) > len(compiled.Instances) {
 		return nil, errOutsidePlan
 	}
-	if len(message.Downtimes) > 0 && len(message.Downtimes) != len(compiled.Instances) || !column.AreBelow(message.Takeovers, len(compiled.Instances)) {
+	if len(message.Downtimes) > 0 && len(message.Downtimes) != len(compiled.Instances) || !column.AreBelow(slices.Concat(message.Takeovers, message.ProvisionalHolds), len(compiled.Instances)) {
 		return nil, errOutsidePlan
 	}
 	downtimes := downtimeRecords{}
@@ -151,6 +152,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		archivedRequests:       archivedRequests,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,
+		provisionalHolds:       column.Convert[region.InstanceID](message.ProvisionalHolds),
 
 		version:        Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
 		index:          region.LedgerIndex(message.Index),

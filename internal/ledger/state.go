@@ -69,6 +69,8 @@ type records struct {
 	downtime   downtimeRecords
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
+	provisionalHolds []region.InstanceID // sorted: the downtime holds that excuseShutdown ends; never modified, so copies may share it
+
 	automaticHandoverIndex region.LedgerIndex // of the latest
 
 	stopRecords      stopRecords

@@ -92,8 +92,10 @@ type Registration struct {
 	HasPassedGate bool                   `protobuf:"varint,6,opt,name=has_passed_gate,json=hasPassedGate,proto3" json:"has_passed_gate,omitempty"`
 	// An earlier boot kept running for over 15 s after its last contact with the ledger.
 	HasOutlivedContact bool `protobuf:"varint,7,opt,name=has_outlived_contact,json=hasOutlivedContact,proto3" json:"has_outlived_contact,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The boot in which the machine's last agent was told to exit, if it was.
+	StoppedBootId string `protobuf:"bytes,103,opt,name=stopped_boot_id,json=stoppedBootId,proto3" json:"stopped_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -173,6 +175,13 @@ func (x *Registration) GetHasOutlivedContact() bool {
 		return x.HasOutlivedContact
 	}
 	return false
+}
+
+func (x *Registration) GetStoppedBootId() string {
+	if x != nil {
+		return x.StoppedBootId
+	}
+	return ""
 }
 
 // The reports of several machines, as columns, so that decoding allocates nothing per report.
@@ -425,6 +434,7 @@ type LedgerBatch struct {
 	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
 	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
 	HoldDelay         int64                  `protobuf:"varint,100,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
+	MaxSilence        int64                  `protobuf:"varint,103,opt,name=max_silence,json=maxSilence,proto3" json:"max_silence,omitempty"`
 	FailureResets     []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
@@ -600,6 +610,13 @@ func (x *LedgerBatch) GetArmsAfterOutage() bool {
 func (x *LedgerBatch) GetHoldDelay() int64 {
 	if x != nil {
 		return x.HoldDelay
+	}
+	return 0
+}
+
+func (x *LedgerBatch) GetMaxSilence() int64 {
+	if x != nil {
+		return x.MaxSilence
 	}
 	return 0
 }
@@ -1550,6 +1567,7 @@ type LedgerSnapshot struct {
 	ReviewTime             int64                     `protobuf:"varint,102,opt,name=review_time,json=reviewTime,proto3" json:"review_time,omitempty"`
 	LastReviewTime         int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
 	Takeovers              []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
+	ProvisionalHolds       []uint32                  `protobuf:"varint,105,rep,packed,name=provisional_holds,json=provisionalHolds,proto3" json:"provisional_holds,omitempty"`
 	Chronology             *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
 	Durations              *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
@@ -1792,6 +1810,13 @@ func (x *LedgerSnapshot) GetLastReviewTime() int64 {
 func (x *LedgerSnapshot) GetTakeovers() []uint32 {
 	if x != nil {
 		return x.Takeovers
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetProvisionalHolds() []uint32 {
+	if x != nil {
+		return x.ProvisionalHolds
 	}
 	return nil
 }
@@ -2115,7 +2140,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0eInstanceStates\x12\x1c\n" +
 	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12\x16\n" +
-	"\x06phases\x18\x03 \x01(\fR\x06phases\"\x85\x02\n" +
+	"\x06phases\x18\x03 \x01(\fR\x06phases\"\xad\x02\n" +
 	"\fRegistration\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x17\n" +
@@ -2123,7 +2148,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x126\n" +
 	"\tinventory\x18\x05 \x01(\v2\x18.lumen.v1.InstanceStatesR\tinventory\x12&\n" +
 	"\x0fhas_passed_gate\x18\x06 \x01(\bR\rhasPassedGate\x120\n" +
-	"\x14has_outlived_contact\x18\a \x01(\bR\x12hasOutlivedContact\"\xa4\x02\n" +
+	"\x14has_outlived_contact\x18\a \x01(\bR\x12hasOutlivedContact\x12&\n" +
+	"\x0fstopped_boot_id\x18g \x01(\tR\rstoppedBootId\"\xa4\x02\n" +
 	"\aReports\x12\x1a\n" +
 	"\bmachines\x18\x01 \x03(\rR\bmachines\x12$\n" +
 	"\rregistrations\x18\x02 \x03(\x04R\rregistrations\x12\x1c\n" +
@@ -2140,8 +2166,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"=\n" +
 	"\vLocalWaiver\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
-	"\bmachines\x18\x02 \x03(\rR\bmachines\"\xf4\n" +
-	"\n" +
+	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x95\v\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2165,7 +2190,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\bcontrols\x18\x12 \x03(\v2\x11.lumen.v1.ControlR\bcontrols\x12*\n" +
 	"\x11arms_after_outage\x18\x13 \x01(\bR\x0farmsAfterOutage\x12\x1d\n" +
 	"\n" +
-	"hold_delay\x18d \x01(\x03R\tholdDelay\x12%\n" +
+	"hold_delay\x18d \x01(\x03R\tholdDelay\x12\x1f\n" +
+	"\vmax_silence\x18g \x01(\x03R\n" +
+	"maxSilence\x12%\n" +
 	"\x0efailure_resets\x18P \x03(\rR\rfailureResets\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
@@ -2258,7 +2285,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xeb\x12\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x98\x13\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2295,7 +2322,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vreview_time\x18f \x01(\x03R\n" +
 	"reviewTime\x12(\n" +
 	"\x10last_review_time\x18h \x01(\x03R\x0elastReviewTime\x12\x1c\n" +
-	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12:\n" +
+	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12+\n" +
+	"\x11provisional_holds\x18i \x03(\rR\x10provisionalHolds\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
 	"chronology\x12?\n" +

@@ -272,7 +272,7 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		batch.SyncUpdates, c.syncUpdates = c.syncUpdates, nil
 		batch.ArmsAfterOutage = now >= c.getArmTime()
 		if now >= c.getReviewTime() {
-			batch.HoldDelay = c.config.HoldDelay
+			batch.HoldDelay, batch.MaxSilence = c.config.HoldDelay, c.measureMaxSilence(now)
 		}
 		c.inFlightCallbacks, c.queuedCallbacks = append(c.inFlightCallbacks, c.queuedCallbacks...), nil
 	}

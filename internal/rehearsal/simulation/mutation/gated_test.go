@@ -41,8 +41,8 @@ var gatedMutations = []mutation{
 	},
 	{
 		gatedPromise, "no_downtime_hold", "ledger/downtime_review.go",
-		" || s.IsGated(id):",
-		":",
+		" && !s.IsGated(id)",
+		"",
 		"ledger.TestCallerStandsForTheGateOfItsInstance",
 	},
 	{

@@ -31,19 +31,22 @@ func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 		return
 	}
 	isReviewable := state.Term() == previous.Term() && state.Time() > previous.Time() // else it is no ordinary batch
+	isArming := previous.IsStandby() && !state.IsStandby()
 	for index := range state.Plan().Instances {
 		id := region.InstanceID(index)
 		name, before, after := state.Plan().FormatInstance(id), previous.GetInstance(id), state.GetInstance(id)
 		switch {
 		case before.IsHeldAfterDowntime() && after.IsHeldAfterDowntime() && after.Generation > before.Generation:
 			s.reportFailure("held start: %s is granted at index %d", name, state.Index())
+		case !before.IsHeldAfterDowntime() && after.IsHeldAfterDowntime() && isArming && s.wasOutlived(position, state, id):
+			s.result.Counts["downtime hold at the arming"]++
 		case !before.IsHeldAfterDowntime() && after.IsHeldAfterDowntime():
 			s.result.Counts["downtime hold"]++
 			if s.measureDowntime(position, state, id, false) < holdDelay {
 				s.reportFailure("early hold: %s is held at index %d, and was ready less than %v before", name, state.Index(), holdDelay)
 			}
 		case before.IsHeldAfterDowntime() && !after.IsHeldAfterDowntime():
-			if !previous.IsStandby() && !state.ReadySet().IsReady(id) && !hasControlAfter(state, previous.Index(), ledger.ActionStart) {
+			if !previous.IsStandby() && !state.ReadySet().IsReady(id) && !hasControlAfter(state, previous.Index(), ledger.ActionStart) && !s.endsProvisionalHold(position, state, id) {
 				s.reportFailure("lost hold: that of %s ends at index %d without a probe or a start", name, state.Index())
 			}
 		case !after.IsHeldAfterDowntime() && isReviewable && isSeenDown(state, id) && hasNoExemption(state, id) && s.measureDowntime(position, previous, id, true) > maxHoldDelay:
@@ -51,6 +54,36 @@ func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 		}
 	}
 }
+
+// wasOutlived reports whether the machine of an instance was confirmed in a later entry than the one in which it went down.
+func (s *simulation) wasOutlived(position int, last *ledger.State, id region.InstanceID) bool {
+	machine, confirmedCount := last.Plan().Instances[id].Machine, 0
+	for _, entry := range slices.Backward(s.invariants.entries[:position]) {
+		if entry.state.ReadySet().IsReady(id) {
+			break
+		}
+		confirmedCount += countIf(entry.state.ReadySet().IsConfirmed(machine))
+	}
+	return confirmedCount >= 2
+}
+
+// endsProvisionalHold reports whether state has the first registration of a machine that was shut down, and was silent
+// since the arming held the instance.
+func (s *simulation) endsProvisionalHold(position int, state *ledger.State, id region.InstanceID) bool {
+	machine := state.Plan().Instances[id].Machine
+	if !isShutDownInOrder(machine) || state.GetMachine(machine).BootIndex != state.Index() {
+		return false
+	}
+	for _, entry := range slices.Backward(s.invariants.entries[:position]) {
+		if entry.state.IsStandby() || entry.state.ReadySet().IsConfirmed(machine) {
+			return entry.state.IsStandby() && !entry.state.GetInstance(id).IsHeldAfterDowntime()
+		}
+	}
+	return false
+}
+
+// isShutDownInOrder selects the machines whose agents report each earlier boot as ledger.Registration.StoppedBootID.
+func isShutDownInOrder(machine region.MachineID) bool { return machine%2 == 1 }
 
 // isSeenDown reports whether, in standby and with no sign of a drain or an outage, an agent is heard to find no process.
 func isSeenDown(state *ledger.State, id region.InstanceID) bool {

@@ -27,10 +27,11 @@ const (
 // machine is the host of an agent, its witness and its instances.
 type machine struct {
 	*host
-	id           region.MachineID
-	bootID       region.BootID
-	witnessState consensus.WitnessState
-	isKeptOff    bool // by keepMachineOff
+	id            region.MachineID
+	bootID        region.BootID
+	stoppedBootID region.BootID
+	witnessState  consensus.WitnessState
+	isKeptOff     bool // by keepMachineOff
 	// isRecorded holds the instances whose last launch in this boot is in the agent's directory.
 	isRecorded map[region.InstanceID]bool
 	// formerPlan is the one that a power cut may leave on the disk, because an activation is not synced.
@@ -80,6 +81,9 @@ func (s *simulation) addMachines() {
 // switchMachinePower follows a change of isBooted.
 func (s *simulation) switchMachinePower(m *machine) {
 	if m.isBooted {
+		if isShutDownInOrder(m.id) {
+			m.stoppedBootID = m.bootID
+		}
 		m.bootID = region.BootID(strconv.FormatUint(s.random.Uint64(), 36))
 		s.recordEvent(history.Event{Kind: history.MachineBoot, Machine: m.id})
 		s.startOtherSupervisor(m)
@@ -100,7 +104,7 @@ func (s *simulation) switchMachinePower(m *machine) {
 func (s *simulation) startAgent(m *machine) {
 	config := agent.CoreConfig{
 		Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
-		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen,
+		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen, StoppedBootID: m.stoppedBootID,
 		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
 			s.recordEvent(event)
 			if event.Kind == history.RegistrationAccepted {
