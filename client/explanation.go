@@ -37,6 +37,7 @@ const (
 	CauseFailingProbe   CauseKind = "failing_probe"
 	CauseDarkMachine    CauseKind = "dark_machine"
 	CauseDarkDomain     CauseKind = "dark_domain"
+	CauseRebootLoop     CauseKind = "reboot_loop"
 	CauseUnheard        CauseKind = "unheard"
 	CauseBudget         CauseKind = "budget"
 	CauseStrandedPower  CauseKind = "stranded_power"

@@ -57,6 +57,7 @@ type Machine struct {
 	BootID          region.BootID
 
 	stopIndex   region.LedgerIndex // of the stop of the machine, its domain or the region that is in force, or 0
+	rebootLoop  rebootLoop
 	presentBoot contact
 	// previousBoots are the last that were confirmed, newest first, and no two ended within outageWindow. A second cut while
 	// the region boots would otherwise divide the evidence between two outages.

@@ -25,7 +25,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 			"carried":                            "BootID BootIndex Owner",
 			"replaced by a pause":                "stopIndex",
 			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff",
-			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce",
+			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce rebootLoop",
 			"ends with standby":                  "GateSurge",
 			"reported after the registration":    "IsAtGate",
 			"may be outdated and frees power":    "IsUnpowered presentBoot previousBoots",

@@ -49,6 +49,9 @@ func (s *State) applyRegistration(registration *Registration) {
 		if machine.BootID != "" && machine.BootID == registration.StoppedBootID {
 			s.excuseShutdown(registration.Machine)
 		}
+		if s.HasRules(Version4) {
+			s.followRebootLoop(registration.Machine)
+		}
 		formerBootIndex := machine.BootIndex
 		machine.BootID, machine.BootIndex = registration.BootID, s.index
 		s.setUnpowered(registration.Machine, false)

@@ -129,7 +129,7 @@ func (s *State) CanTakeSlot(holder, original region.InstanceID) bool {
 
 func (s *State) canHostBeside(machine region.MachineID, original region.InstanceID, hosted []region.InstanceID) bool {
 	isSibling := func(id region.InstanceID) bool { return id.Original() == original }
-	return !s.IsMachineStopped(machine) && s.countUsedSlots(hosted) < s.plan.Machines[machine].SpareSlots && s.IsMachineGrantable(machine) &&
+	return !s.IsMachineStopped(machine) && !s.IsInRebootLoop(machine) && s.countUsedSlots(hosted) < s.plan.Machines[machine].SpareSlots && s.IsMachineGrantable(machine) &&
 		!slices.ContainsFunc(hosted, isSibling) && s.isSuitable(machine, original, hosted)
 }
 

@@ -203,6 +203,7 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 
 		GateSurgeMilliwatts: int64(machine.GateSurge),
 		StopIndex:           uint64(machine.stopIndex),
+		RebootLoop:          machine.rebootLoop.encode(),
 	}
 }
 
@@ -215,6 +216,7 @@ func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 		StaysOff:        message.StaysOff,
 		IsUnpowered:     message.IsUnpowered,
 		stopIndex:       region.LedgerIndex(message.StopIndex),
+		rebootLoop:      decodeRebootLoop(message.RebootLoop),
 		presentBoot:     decodeContact(message.PresentBoot),
 		previousBoots:   [2]contact{decodeContact(message.PreviousBoot), decodeContact(message.EarlierBoot)},
 		Owner:           Owner(message.Owner),

@@ -894,6 +894,67 @@ func (x *MachineContact) GetHasOutlivedContact() bool {
 	return false
 }
 
+// The boots in a row that ended before an instance was ready.
+type RebootLoop struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Count          uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	FirstBootIndex uint64                 `protobuf:"varint,2,opt,name=first_boot_index,json=firstBootIndex,proto3" json:"first_boot_index,omitempty"`
+	Deadline       int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RebootLoop) Reset() {
+	*x = RebootLoop{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebootLoop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebootLoop) ProtoMessage() {}
+
+func (x *RebootLoop) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebootLoop.ProtoReflect.Descriptor instead.
+func (*RebootLoop) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RebootLoop) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RebootLoop) GetFirstBootIndex() uint64 {
+	if x != nil {
+		return x.FirstBootIndex
+	}
+	return 0
+}
+
+func (x *RebootLoop) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 // Stops blocked starts for one instance. The victims are columns of equal length.
 type Preemption struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +969,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -985,7 +1046,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1058,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1071,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -1066,7 +1127,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1139,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1152,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -1171,7 +1232,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1244,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1257,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1239,7 +1300,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1312,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1325,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1307,7 +1368,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1380,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1393,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1418,7 +1479,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1491,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1504,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1486,7 +1547,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1559,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1572,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -1583,7 +1644,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1656,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1669,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1895,7 +1956,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1968,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,13 +2026,14 @@ type LedgerSnapshot_Machine struct {
 	EarlierBoot         *MachineContact        `protobuf:"bytes,155,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	GateSurgeMilliwatts int64                  `protobuf:"varint,260,opt,name=gate_surge_milliwatts,json=gateSurgeMilliwatts,proto3" json:"gate_surge_milliwatts,omitempty"`
 	StopIndex           uint64                 `protobuf:"varint,330,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
+	RebootLoop          *RebootLoop            `protobuf:"bytes,156,opt,name=reboot_loop,json=rebootLoop,proto3" json:"reboot_loop,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2045,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2058,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2132,6 +2194,13 @@ func (x *LedgerSnapshot_Machine) GetStopIndex() uint64 {
 	return 0
 }
 
+func (x *LedgerSnapshot_Machine) GetRebootLoop() *RebootLoop {
+	if x != nil {
+		return x.RebootLoop
+	}
+	return nil
+}
+
 var File_lumen_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_ledger_proto_rawDesc = "" +
@@ -2226,7 +2295,12 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"heardIndex\x12\x1b\n" +
 	"\tend_index\x18\x03 \x01(\x04R\bendIndex\x12\x19\n" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\x120\n" +
-	"\x14has_outlived_contact\x18\x05 \x01(\bR\x12hasOutlivedContact\"\xd5\x01\n" +
+	"\x14has_outlived_contact\x18\x05 \x01(\bR\x12hasOutlivedContact\"h\n" +
+	"\n" +
+	"RebootLoop\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
+	"\x10first_boot_index\x18\x02 \x01(\x04R\x0efirstBootIndex\x12\x1a\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xd5\x01\n" +
 	"\n" +
 	"Preemption\x12 \n" +
 	"\vbeneficiary\x18\x01 \x01(\rR\vbeneficiary\x12)\n" +
@@ -2285,7 +2359,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x98\x13\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xd0\x13\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2334,7 +2408,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xc6\x05\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xfe\x05\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -2358,7 +2432,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fearlier_boot\x18\x9b\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vearlierBoot\x123\n" +
 	"\x15gate_surge_milliwatts\x18\x84\x02 \x01(\x03R\x13gateSurgeMilliwatts\x12\x1e\n" +
 	"\n" +
-	"stop_index\x18\xca\x02 \x01(\x04R\tstopIndexB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"stop_index\x18\xca\x02 \x01(\x04R\tstopIndex\x126\n" +
+	"\vreboot_loop\x18\x9c\x01 \x01(\v2\x14.lumen.v1.RebootLoopR\n" +
+	"rebootLoopB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_ledger_proto_rawDescOnce sync.Once
@@ -2372,7 +2448,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2383,27 +2459,28 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*GateCommands)(nil),             // 6: lumen.v1.GateCommands
 	(*PowerEvidence)(nil),            // 7: lumen.v1.PowerEvidence
 	(*MachineContact)(nil),           // 8: lumen.v1.MachineContact
-	(*Preemption)(nil),               // 9: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 10: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 11: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 12: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 13: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 14: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 15: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 16: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 17: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 18: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 19: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 20: lumen.v1.Control
-	(*TrustChange)(nil),              // 21: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 22: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 23: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 24: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 25: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 26: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 27: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 28: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 29: lumen.v1.LoweredMinReady
+	(*RebootLoop)(nil),               // 9: lumen.v1.RebootLoop
+	(*Preemption)(nil),               // 10: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 11: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 12: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 13: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 14: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 15: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 16: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 17: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 18: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 19: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 20: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 21: lumen.v1.Control
+	(*TrustChange)(nil),              // 22: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 23: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 24: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 25: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 26: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 27: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 28: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 29: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 30: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2412,39 +2489,40 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
-	20, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	13, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	21, // 8: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	22, // 9: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	23, // 10: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	24, // 11: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	10, // 12: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	9,  // 13: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	21, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	14, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	22, // 8: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	23, // 9: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	24, // 10: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	25, // 11: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	11, // 12: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	10, // 13: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
 	7,  // 14: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
 	6,  // 15: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	18, // 16: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	15, // 17: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	16, // 18: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	19, // 19: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	19, // 16: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	16, // 17: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	17, // 18: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	20, // 19: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
 	4,  // 20: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
-	25, // 21: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	14, // 22: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	26, // 21: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	15, // 22: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
 	3,  // 23: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	13, // 24: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	26, // 25: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	27, // 26: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	28, // 27: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	11, // 28: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	12, // 29: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	29, // 30: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	14, // 24: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	27, // 25: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	28, // 26: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	29, // 27: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	12, // 28: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	13, // 29: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	30, // 30: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
 	8,  // 31: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
 	8,  // 32: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
 	8,  // 33: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 34: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2462,7 +2540,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

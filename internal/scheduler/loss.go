@@ -28,7 +28,7 @@ func (s *reservationState) judgeLoss(service region.ServiceID, machine region.Ma
 		return lostWithMachine
 	case declared.Replace == manifest.ReplaceAfterFence:
 		return notLost
-	case s.silence.isLost(machine):
+	case s.silence.isLost(machine), !record.Phase.IsReady() && s.state.IsInRebootLoop(machine):
 		return lostWithMachine
 	case s.state.ReadySet().IsConfirmed(machine) && !record.Phase.IsReady() && (record.IsFailing() || isExhausted || isOverdue):
 		return lostByFailure

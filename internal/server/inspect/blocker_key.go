@@ -33,6 +33,7 @@ const (
 	replaced                        // service
 	darkMachine                     // machine
 	darkDomain                      // domain
+	rebootLoop                      // machine
 	slowPreparation                 // service
 	slowStart                       // service
 	failingProbe                    // service
@@ -111,6 +112,8 @@ func (d *Diagnosis) findOwnBlocker(id region.InstanceID) blockerKey {
 		return blockerKey{kind: stopOrder}
 	case record.AwaitsPredecessor():
 		return d.findPredecessorBlocker(id)
+	case d.machines[placement.Machine].isInRebootLoop && !record.Phase.IsReady():
+		return blockerKey{rebootLoop, true, uint32(placement.Machine)}
 	case !d.state.ReadySet().IsConfirmed(placement.Machine):
 		return d.machines[placement.Machine].outage
 	case d.machines[placement.Machine].isHandedOver:

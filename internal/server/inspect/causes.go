@@ -40,6 +40,7 @@ var causeRules = [blockerKindCount]causeRule{
 	failingReplacement:  {client.CauseReplacementFailing, target.Service, (*Diagnosis).describeFailingReplacement},
 	darkMachine:         {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
 	darkDomain:          {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
+	rebootLoop:          {client.CauseRebootLoop, target.Machine, (*Diagnosis).describeRebootLoop},
 	slowPreparation:     {client.CauseSlowPreparation, target.Service, (*Diagnosis).describeSlowPreparation},
 	slowStart:           {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
 	failingProbe:        {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
@@ -210,6 +211,14 @@ func (d *Diagnosis) describeOutage(found *blocker, name string) (string, []clien
 		summary += formatText("; that keeps %s below min_ready %d", d.plan.Services[service].Name, d.state.GetMinReady(service))
 	}
 	return summary, d.listOutageSuggestions(found, needed)
+}
+
+func (d *Diagnosis) describeRebootLoop(found *blocker, name string) (string, []client.Remedy) {
+	machine := region.MachineID(found.subject)
+	suggestion := d.newFenceSuggestion(blockerKey{kind: darkMachine, subject: found.subject})
+	suggestion.Condition = "power it off if it cannot be repaired; " + suggestion.Condition
+	return formatText("machine %s has rebooted %d times in a row before its instances were ready, such as %s",
+		name, d.state.CountInterruptedBoots(machine), d.plan.FormatInstance(found.instance)), []client.Remedy{suggestion}
 }
 
 func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []client.Remedy) {

@@ -13,6 +13,8 @@ type machineSummary struct {
 	// isConfirmed is false for a removed machine, although its agent may still be heard.
 	isConfirmed, isProgressing bool
 	isHandedOver, isCrowded    bool
+	// isInRebootLoop is false once the machine stays silent, which outage then describes.
+	isInRebootLoop bool
 	// lacksLocalDependency means that the target of some edge with machine scope is not ready there.
 	lacksLocalDependency bool
 	// isOrdinary means that only its max_starts can reject a start.
@@ -53,6 +55,8 @@ func (d *Diagnosis) completeMachines() {
 		machine, load := &d.machines[id], &d.byMachine[id]
 		machine.isCrowded = load.startingCount > 0 && isCrowded(int64(load.startingCount), 1, int64(d.plan.Machines[id].MaxStarts))
 		machine.isProgressing, machine.outage = load.isProgressing, d.findOutage(id)
+		isDark := !machine.isConfirmed && (machine.outage.isOverdue || d.capture.losses.IsLost(id))
+		machine.isInRebootLoop = d.state.IsInRebootLoop(id) && !isDark
 	}
 }
 

@@ -105,7 +105,7 @@ type replacementSupply struct {
 
 func isViable(check instanceCheck) bool {
 	own := check.getOwnKey()
-	return !own.isOutage() && own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue)
+	return !own.isOutage() && own.kind != rebootLoop && own.kind != crashLoop && own.kind != slowStart && (own.kind != replaced || own.isOverdue)
 }
 
 func isToBeReplaced(check instanceCheck) bool { return check.flags&expectsReplacement != 0 }
