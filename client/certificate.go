@@ -45,6 +45,8 @@ type Revocation struct {
 	IssuedBefore uint64 `json:"issued_before"`
 	// IsImplied is set if no operator gave the revocation: the machine took its ID from a removed one.
 	IsImplied bool `json:"is_implied,omitempty"`
+	// IsLocked is set if the revocation also covers all that a machine issuer signs, until a certificate is issued for the machine again.
+	IsLocked bool `json:"is_locked,omitempty"`
 }
 
 // Host locates the operator endpoint of a ledger node or an agent.

@@ -30,7 +30,8 @@ The issuer is an identity with an issue index, like a user, so revocations neede
 
 - Lumen's TLS configurations now switch the standard verification off and call it themselves. One function does that for clients, servers, signed statements and a host's own certificate.
   A table of twelve chains tests the first three.
-- The issuer chooses the issue index of what it signs, so revoking a machine does not stop a stolen issuer key. Revoking the issuer does. For the same reason a running host
+- The issuer chooses the issue index of what it signs, so that index cannot revoke it. The revocation of a machine therefore also *locks* it against all issuers, until an operator records a new issue (`repair/90`).
+  Capping the index at the issuer's own needs no record, but would end `provision` of a revoked machine with the CA offline, and lock out those that were provisioned so. For the same reason a running host
   accepts a replacement only from the CA.
 - The key can impersonate an existing machine, a witness included. Its holder also has an operator's certificate, which can already run a command on any machine.
   Restricting it to new rows of the plan would exclude a machine that changed its address or lost its disk.

@@ -13,7 +13,7 @@ import (
 type TrustChange struct {
 	Event    Event
 	RootsPEM string // empty keeps the CAs
-	// An IssuedBefore of 0 covers every certificate up to this entry.
+	// An IssuedBefore of 0 covers every certificate up to this entry, and locks a machine. LockedAt is ignored.
 	Revocations []pki.Revocation
 }
 
@@ -29,7 +29,14 @@ func (s *State) applyTrustChange(change TrustChange) {
 		return
 	}
 	added := column.Map(change.Revocations, func(revocation pki.Revocation) pki.Revocation {
-		return pki.Revocation{Identity: revocation.Identity, IssuedBefore: cmp.Or(revocation.IssuedBefore, s.index+1)}
+		applied := pki.Revocation{Identity: revocation.Identity, IssuedBefore: cmp.Or(revocation.IssuedBefore, s.index+1)}
+		if revocation.Role == pki.RoleAgent && s.HasRules(Version4) {
+			applied.UnlockedThrough = revocation.UnlockedThrough
+			if revocation.IssuedBefore == 0 {
+				applied.LockedAt = s.index
+			}
+		}
+		return applied
 	})
 	s.trust = pki.Trust{Index: s.index, RootsPEM: cmp.Or(change.RootsPEM, s.trust.RootsPEM), Revocations: pki.MergeRevocations(s.trust.Revocations, added)}
 }
@@ -45,14 +52,19 @@ func (s *Snapshot) KeepTrust(trust pki.Trust) *Snapshot {
 
 func encodeTrust(trust pki.Trust) *lumenpb.Trust {
 	revocations := column.Map(trust.Revocations, func(r pki.Revocation) *lumenpb.Trust_Revocation {
-		return &lumenpb.Trust_Revocation{Role: string(r.Role), Name: r.Name, Id: r.ID, IssuedBefore: uint64(r.IssuedBefore)}
+		return &lumenpb.Trust_Revocation{
+			Role: string(r.Role), Name: r.Name, Id: r.ID, IssuedBefore: uint64(r.IssuedBefore), LockedAt: uint64(r.LockedAt), UnlockedThrough: uint64(r.UnlockedThrough),
+		}
 	})
 	return &lumenpb.Trust{Index: uint64(trust.Index), RootsPem: trust.RootsPEM, Revocations: revocations}
 }
 
 func decodeTrust(message *lumenpb.Trust) pki.Trust {
 	revocations := column.Map(message.GetRevocations(), func(r *lumenpb.Trust_Revocation) pki.Revocation {
-		return pki.Revocation{Identity: pki.Identity{Role: pki.Role(r.Role), Name: r.Name, ID: r.Id}, IssuedBefore: region.LedgerIndex(r.IssuedBefore)}
+		return pki.Revocation{
+			Identity: pki.Identity{Role: pki.Role(r.Role), Name: r.Name, ID: r.Id}, IssuedBefore: region.LedgerIndex(r.IssuedBefore),
+			LockedAt: region.LedgerIndex(r.LockedAt), UnlockedThrough: region.LedgerIndex(r.UnlockedThrough),
+		}
 	})
 	return pki.Trust{Index: region.LedgerIndex(message.GetIndex()), RootsPEM: message.GetRootsPem(), Revocations: revocations}
 }

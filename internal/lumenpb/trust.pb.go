@@ -134,13 +134,15 @@ func (x *TrustChange) GetChange() *Trust {
 }
 
 type Trust_Revocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
-	IssuedBefore  uint64                 `protobuf:"varint,4,opt,name=issued_before,json=issuedBefore,proto3" json:"issued_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Role            string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name            string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Id              uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	IssuedBefore    uint64                 `protobuf:"varint,4,opt,name=issued_before,json=issuedBefore,proto3" json:"issued_before,omitempty"`
+	LockedAt        uint64                 `protobuf:"varint,5,opt,name=locked_at,json=lockedAt,proto3" json:"locked_at,omitempty"`
+	UnlockedThrough uint64                 `protobuf:"varint,6,opt,name=unlocked_through,json=unlockedThrough,proto3" json:"unlocked_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trust_Revocation) Reset() {
@@ -201,21 +203,37 @@ func (x *Trust_Revocation) GetIssuedBefore() uint64 {
 	return 0
 }
 
+func (x *Trust_Revocation) GetLockedAt() uint64 {
+	if x != nil {
+		return x.LockedAt
+	}
+	return 0
+}
+
+func (x *Trust_Revocation) GetUnlockedThrough() uint64 {
+	if x != nil {
+		return x.UnlockedThrough
+	}
+	return 0
+}
+
 var File_lumen_v1_trust_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_trust_proto_rawDesc = "" +
 	"\n" +
-	"\x14lumen/v1/trust.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\xe3\x01\n" +
+	"\x14lumen/v1/trust.proto\x12\blumen.v1\x1a\x16lumen/v1/control.proto\"\xac\x02\n" +
 	"\x05Trust\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
 	"\troots_pem\x18\x02 \x01(\tR\brootsPem\x12<\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x1a.lumen.v1.Trust.RevocationR\vrevocations\x1ai\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x1a.lumen.v1.Trust.RevocationR\vrevocations\x1a\xb1\x01\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12#\n" +
-	"\rissued_before\x18\x04 \x01(\x04R\fissuedBefore\"c\n" +
+	"\rissued_before\x18\x04 \x01(\x04R\fissuedBefore\x12\x1b\n" +
+	"\tlocked_at\x18\x05 \x01(\x04R\blockedAt\x12)\n" +
+	"\x10unlocked_through\x18\x06 \x01(\x04R\x0funlockedThrough\"c\n" +
 	"\vTrustChange\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lumen.v1.LedgerEventR\x05event\x12'\n" +
 	"\x06change\x18\x02 \x01(\v2\x0f.lumen.v1.TrustR\x06changeB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"

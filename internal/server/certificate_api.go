@@ -65,7 +65,9 @@ func (s *trustService) handleListCertificates(*http.Request) (any, *client.Error
 	audience := s.getTrustAudience()
 	list := client.CertificateList{Authorities: s.directory.Credentials.Roots().Names(), Revocations: []client.Revocation{}, UninformedMachines: []string{}}
 	for _, revocation := range audience.Trust.Revocations {
-		list.Revocations = append(list.Revocations, client.Revocation{Holder: revocation.FormatHolder(), ID: revocation.ID, IssuedBefore: uint64(revocation.IssuedBefore)})
+		list.Revocations = append(list.Revocations, client.Revocation{
+			Holder: revocation.FormatHolder(), ID: revocation.ID, IssuedBefore: uint64(revocation.IssuedBefore), IsLocked: revocation.IsLocked(),
+		})
 	}
 	list.Revocations = slices.Compact(list.Revocations) // a user has one for each role
 	for id, machine := range audience.Plan.Machines {
@@ -102,8 +104,10 @@ func (s *trustService) handleChangeCertificates(request *http.Request) (any, *cl
 	if err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
-	if failure := s.checkRevocationQuorum(request.Context(), change.Revocations); failure != nil {
-		return nil, failure
+	if body.Action == client.ActionRevoke {
+		if failure := s.checkRevocationQuorum(request.Context(), change.Revocations); failure != nil {
+			return nil, failure
+		}
 	}
 	change.Event.Attribution = attribution
 	return s.commitRequest(request.Context(), attribution, func(leader *coordinator.Coordinator) { leader.QueueTrustChange(change) })
@@ -116,7 +120,9 @@ func (s *trustService) buildTrustChange(caller pki.Peer, body client.Certificate
 		change.Event.Detail = "new certificates for all hosts"
 	case body.Action == client.ActionIssue:
 		change.Event.Detail = "a new certificate"
-		_, err = s.resolveHolder(body.Holder)
+		var identity pki.Identity
+		identity, err = s.resolveHolder(body.Holder)
+		change.Revocations = s.getTrust().ListUnlocks(identity)
 	case body.Action == client.ActionRevoke && issuedBefore > ledgerIndex:
 		err = fmt.Errorf("issued_before %d is beyond the ledger index %d", issuedBefore, ledgerIndex)
 	case body.Action == client.ActionRevoke:

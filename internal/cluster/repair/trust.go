@@ -70,13 +70,17 @@ func (r *Recovery) selectNodeSigner() error {
 
 // listSurveyedRevocations returns what only agents know. The old nodes are locked out in any case.
 func (r *Recovery) listSurveyedRevocations() []pki.Revocation {
-	return slices.DeleteFunc(r.trust.ListMissing(r.survey.Revocations), func(revocation pki.Revocation) bool { return revocation.Role == pki.RoleLedger })
+	restrictions := column.Map(r.survey.Revocations, func(revocation pki.Revocation) pki.Revocation {
+		revocation.UnlockedThrough = 0 // no agent may lift a revocation
+		return revocation
+	})
+	return slices.DeleteFunc(r.trust.ListMissing(restrictions), func(revocation pki.Revocation) bool { return revocation.Role == pki.RoleLedger })
 }
 
 func (r *Recovery) buildTrust(epoch region.Epoch) pki.Trust {
 	// No agent may revoke what the new cluster issues.
 	surveyed := column.Map(r.listSurveyedRevocations(), func(revocation pki.Revocation) pki.Revocation {
-		revocation.IssuedBefore = min(revocation.IssuedBefore, epoch.GetBaseIndex())
+		revocation.IssuedBefore, revocation.LockedAt = min(revocation.IssuedBefore, epoch.GetBaseIndex()), min(revocation.LockedAt, epoch.GetBaseIndex())
 		return revocation
 	})
 	return pki.Trust{RootsPEM: r.selectRoots(r.writer.Authority()), Revocations: pki.MergeRevocations(r.trust.Revocations, surveyed)}

@@ -52,7 +52,11 @@ func NewIssuer(ctx context.Context, operator *client.Operator, authorityDirector
 func applyRevocations(credentials *pki.Credentials, list client.CertificateList) {
 	for _, revocation := range list.Revocations {
 		identity := GetIdentity(client.Host{Holder: revocation.Holder, ID: revocation.ID})
-		credentials.Revoke(pki.Revocation{Identity: identity, IssuedBefore: region.LedgerIndex(revocation.IssuedBefore)})
+		applied := pki.Revocation{Identity: identity, IssuedBefore: region.LedgerIndex(revocation.IssuedBefore)}
+		if revocation.IsLocked {
+			applied.LockedAt = applied.IssuedBefore
+		}
+		credentials.Revoke(applied)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestMachineIssuerSignsOnlyAgentsOfItsCluster(t *testing.T) {
 	authority, agent := mustCreateAuthority(t), NewAgentIdentity("m1", 1)
 	issuer, revoked := createIssuer(authority.WithIssueIndex(9), "sync"), createIssuer(authority.WithIssueIndex(8), "sync")
 	verifier, acceptAny := mustIssue(t, authority, NewLedgerIdentity("ledger-1", 1)), func(Identity) error { return nil }
-	verifier.Revoke(Revocation{Identity{Role: RoleIssuer, Name: "sync"}, 9}, Revocation{NewAgentIdentity("stolen", 2), 5})
+	verifier.Revoke(Revocation{Identity: Identity{Role: RoleIssuer, Name: "sync"}, IssuedBefore: 9}, Revocation{Identity: NewAgentIdentity("stolen", 2), IssuedBefore: 5})
 	issuePair := func(signer *Authority, identity Identity, appended ...byte) KeyPair {
 		pair := requireValue(signer.Issue(identity, netip.Addr{}))
 		return KeyPair{slices.Concat(pair.Certificate, appended), pair.Key}

@@ -24,7 +24,7 @@ func TestHandshakeChecksClusterRoleIdentityAndRevocation(t *testing.T) {
 	authority, foreign := mustCreateAuthority(t), mustCreateAuthority(t)
 	node, agent := mustIssue(t, authority, NewLedgerIdentity("ledger-1", 1)), mustIssue(t, authority.WithIssueIndex(7), NewAgentIdentity("m1", 1))
 	operator, revoked := mustIssue(t, authority, NewOperatorIdentity("operator")), mustIssue(t, authority.WithIssueIndex(6), agent.Identity())
-	node.Revoke(Revocation{agent.Identity(), 7}, Revocation{agent.Identity(), 3})
+	node.Revoke(Revocation{Identity: agent.Identity(), IssuedBefore: 7}, Revocation{Identity: agent.Identity(), IssuedBefore: 3})
 	server, client := node.NewServerConfig(AllowRoles(RoleAgent)), agent.NewClientConfig(ExpectNode(1))
 	replaceCertificates := func(config *tls.Config, holders ...*Credentials) *tls.Config {
 		config = config.Clone()

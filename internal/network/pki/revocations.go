@@ -13,11 +13,19 @@ import (
 type Revocation struct {
 	Identity
 	IssuedBefore region.LedgerIndex `json:"issued_before"`
+	// A machine issuer chooses the issue index of what it signs, so IssuedBefore does not bind it. LockedAt is the ledger index
+	// of the latest revocation of all of a machine's certificates. UnlockedThrough is the latest LockedAt that a recorded issue has followed.
+	LockedAt        region.LedgerIndex `json:"locked_at,omitempty"`
+	UnlockedThrough region.LedgerIndex `json:"unlocked_through,omitempty"`
 }
 
-// mergeWith returns a revocation that covers all that r and other, which is for the same holder, do.
+// IsLocked reports whether the revocation covers every certificate from a machine issuer, whatever its issue index.
+func (r Revocation) IsLocked() bool { return r.LockedAt > r.UnlockedThrough }
+
+// mergeWith returns the latest of what r and other, which is for the same holder, say.
 func (r Revocation) mergeWith(other Revocation) Revocation {
 	r.IssuedBefore = max(r.IssuedBefore, other.IssuedBefore)
+	r.LockedAt, r.UnlockedThrough = max(r.LockedAt, other.LockedAt), max(r.UnlockedThrough, other.UnlockedThrough)
 	return r
 }
 
@@ -85,8 +93,8 @@ func (c *Credentials) notifyIfRevoked(w *watcher) {
 func (c *Credentials) checkRules(peer Peer) error {
 	node, isNode := peer.NodeID()
 	machine, isMachine := peer.MachineID()
-	switch {
-	case peer.IssueIndex < c.revocations[peer.foldCase()].IssuedBefore:
+	switch revocation := c.revocations[peer.foldCase()]; {
+	case peer.IssueIndex < revocation.IssuedBefore, peer.Issuer != nil && revocation.IsLocked():
 		return fmt.Errorf("the certificate of %s is revoked", peer.Identity)
 	case isNode && c.isNodeRemoved != nil && c.isNodeRemoved(node), isMachine && c.isMachineRemoved != nil && c.isMachineRemoved(machine, peer.Name, peer.IssueIndex):
 		return fmt.Errorf("the certificate of %s is revoked by its removal", peer.Identity)

@@ -18,7 +18,7 @@ type Trust struct {
 	Revocations []Revocation `json:"revocations"`
 }
 
-// ListMissing returns those of revocations that cover a certificate which the trust accepts.
+// ListMissing returns those of revocations that would change the trust.
 func (t Trust) ListMissing(revocations []Revocation) []Revocation {
 	table := revocationTable{}
 	table.addRevocations(t.Revocations)
@@ -49,4 +49,15 @@ func MergeRevocations(lists ...[]Revocation) (merged []Revocation) {
 		}
 	}
 	return merged
+}
+
+// ListUnlocks returns the changes that let a machine issuer sign for identity again.
+func (t Trust) ListUnlocks(identity Identity) (unlocks []Revocation) {
+	for _, revocation := range t.Revocations {
+		if revocation.IsLocked() && revocation.foldCase() == identity.foldCase() {
+			revocation.UnlockedThrough = revocation.LockedAt
+			unlocks = append(unlocks, revocation)
+		}
+	}
+	return unlocks
 }
