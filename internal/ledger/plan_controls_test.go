@@ -7,7 +7,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/testsupport"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -92,7 +91,7 @@ func TestRecoveryDoesNotChargeARevokedMachine(t *testing.T) {
 	l := newRunningLedger(t, formatMachines(2))
 	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
 		successor.Declare(regiontest.CompilePlan(t, formatMachines(1)), true)
-		successor.RevokeMachines(l.IsMachineIdle)
+		successor.RevokeMachines(l.IsMachineIdle, l.ready.IsConfirmed)
 	}), "")
 	l.State = deriveState(l.plan, NewRecoverySnapshot(l.plan, 1, l.budgets).records)
 	l.expectDraw(0, 10)
@@ -105,7 +104,7 @@ func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
 	exit := l.buildReport("db/1", region.PhaseExited)
 	l.applyWithReuse(formatMachines(1))
 	l.expectDraw(0, 501)
-	l.applyBatch(Batch{Reports: []Report{exit}})
+	l.applyBatch(Batch{Reports: []Report{exit}, Suspensions: []region.MachineID{m2}})
 	l.applyWithReuse(formatMachines(1))
 	l.expectDraw(0, 0)
 }
@@ -128,11 +127,26 @@ services: [{name: db, machines: [m1]}]`, version)
 	}
 }
 
-// P2 is expected to fail. m2 sends heartbeats until its removal, and the ledger cannot hear it after that.
-func TestKnownRevokedMachineLosesItsIdleWattsWhileItIsOn(t *testing.T) {
+// P2
+func TestRemovedMachineKeepsItsIdleWattsWhileItIsOn(t *testing.T) {
 	l := newRunningLedger(t, strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1))
 	l.applyWithReuse(formatMachines(1))
-	testsupport.ExpectKnownIssue(t, l.GetDraw(0) == 0, "a removed machine that is still on is not charged")
+	evidence := PowerEvidence{Decommissioned: []region.MachineID{m2}}
+	l.applyBatch(Batch{PowerEvidence: evidence})
+	l.expectDraw(0, 500)
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
+	l.expectDraw(0, 500)
+	l.applyBatch(Batch{PowerEvidence: evidence})
+	l.expectDraw(0, 0)
+	l.rebootMachines(m2)
+	l.expectDraw(0, 500)
+}
+
+func TestRenamedMachineIsChargedOnce(t *testing.T) {
+	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
+	l := newRunningLedger(t, body)
+	l.applyWithReuse(strings.ReplaceAll(body, "m2", "renamed"))
+	l.expectDraw(0, 500)
 }
 
 func TestReplacementAvoidsThePortOfARemovedInstance(t *testing.T) {

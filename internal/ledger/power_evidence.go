@@ -21,6 +21,8 @@ type PowerEvidence struct {
 	OffReadings []OffReading
 	// FeedOutages are domains with shared_feed. It takes effect for the machines of ListUnpoweredMachines.
 	FeedOutages []region.DomainID
+	// Decommissioned are lost machines with AwaitsDecommissioning. They are taken to stay off.
+	Decommissioned []region.MachineID
 }
 
 // OffReading says that the fence agent, started after the entry at ObservedIndex, read a machine or a domain as off.
@@ -29,13 +31,27 @@ type OffReading struct {
 	ObservedIndex region.LedgerIndex
 }
 
-func (e *PowerEvidence) count() int { return len(e.OffReadings) + len(e.FeedOutages) }
+func (e *PowerEvidence) count() int {
+	return len(e.OffReadings) + len(e.FeedOutages) + len(e.Decommissioned)
+}
 
 func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
 	s.applyOffReadings(evidence.OffReadings)
 	for _, domain := range evidence.FeedOutages {
 		s.applyFeedOutage(domain)
 	}
+	for _, id := range evidence.Decommissioned {
+		if s.AwaitsDecommissioning(id) {
+			s.applyStayOff(&Control{Target: target.Target{Kind: target.Machine, ID: uint32(id)}})
+		}
+	}
+}
+
+// AwaitsDecommissioning reports whether a removed machine is silent, and is charged for nothing but its idle_watts.
+// It is not revoked, so its return charges them again.
+func (s *State) AwaitsDecommissioning(id region.MachineID) bool {
+	declared, machine := &s.plan.Machines[id], &s.machines[id]
+	return s.HasRules(Version4) && declared.IsRemoved && declared.IdleWatts > 0 && !machine.Status.IsConfirmed() && !machine.StaysOff && s.IsMachineIdle(id)
 }
 
 // applyOffReadings records one event for all, so that a dark hall does not displace the operators' events.
@@ -74,6 +90,8 @@ func (e *PowerEvidence) encode() *lumenpb.PowerEvidence {
 			return &lumenpb.PowerEvidence_OffReading{TargetKind: uint32(reading.Target.Kind), TargetId: reading.Target.ID, ObservedIndex: uint64(reading.ObservedIndex)}
 		}),
 		FeedOutages: column.Convert[uint32](e.FeedOutages),
+
+		DecommissionedMachines: column.Convert[uint32](e.Decommissioned),
 	}
 }
 
@@ -83,11 +101,14 @@ func decodePowerEvidence(compiled *plan.Plan, message *lumenpb.PowerEvidence) (P
 			return OffReading{target.Target{Kind: target.Kind(reading.TargetKind), ID: reading.TargetId}, region.LedgerIndex(reading.ObservedIndex)}
 		}),
 		FeedOutages: column.Convert[region.DomainID](message.GetFeedOutages()),
+
+		Decommissioned: column.Convert[region.MachineID](message.GetDecommissionedMachines()),
 	}
 	isOutsidePlan := func(reading OffReading) bool {
 		return !Control{Action: ActionFence, Target: reading.Target}.isWithin(compiled)
 	}
-	if slices.ContainsFunc(evidence.OffReadings, isOutsidePlan) || !column.AreBelow(message.GetFeedOutages(), len(compiled.Domains)) {
+	if slices.ContainsFunc(evidence.OffReadings, isOutsidePlan) || !column.AreBelow(message.GetFeedOutages(), len(compiled.Domains)) ||
+		!column.AreBelow(message.GetDecommissionedMachines(), len(compiled.Machines)) {
 		return evidence, errOutsidePlan
 	}
 	return evidence, nil

@@ -766,11 +766,12 @@ func (x *GateCommands) GetOpenings() []uint32 {
 }
 
 type PowerEvidence struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	OffReadings   []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
-	FeedOutages   []uint32                    `protobuf:"varint,2,rep,packed,name=feed_outages,json=feedOutages,proto3" json:"feed_outages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState      `protogen:"open.v1"`
+	OffReadings            []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
+	FeedOutages            []uint32                    `protobuf:"varint,2,rep,packed,name=feed_outages,json=feedOutages,proto3" json:"feed_outages,omitempty"`
+	DecommissionedMachines []uint32                    `protobuf:"varint,3,rep,packed,name=decommissioned_machines,json=decommissionedMachines,proto3" json:"decommissioned_machines,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PowerEvidence) Reset() {
@@ -813,6 +814,13 @@ func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
 func (x *PowerEvidence) GetFeedOutages() []uint32 {
 	if x != nil {
 		return x.FeedOutages
+	}
+	return nil
+}
+
+func (x *PowerEvidence) GetDecommissionedMachines() []uint32 {
+	if x != nil {
+		return x.DecommissionedMachines
 	}
 	return nil
 }
@@ -2278,10 +2286,11 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fGateCommands\x12%\n" +
 	"\x0esurge_machines\x18\x01 \x03(\rR\rsurgeMachines\x12)\n" +
 	"\x10surge_milliwatts\x18\x02 \x03(\x03R\x0fsurgeMilliwatts\x12\x1a\n" +
-	"\bopenings\x18\x03 \x03(\rR\bopenings\"\xec\x01\n" +
+	"\bopenings\x18\x03 \x03(\rR\bopenings\"\xa5\x02\n" +
 	"\rPowerEvidence\x12E\n" +
 	"\foff_readings\x18\x01 \x03(\v2\".lumen.v1.PowerEvidence.OffReadingR\voffReadings\x12!\n" +
-	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x1aq\n" +
+	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x127\n" +
+	"\x17decommissioned_machines\x18\x03 \x03(\rR\x16decommissionedMachines\x1aq\n" +
 	"\n" +
 	"OffReading\x12\x1f\n" +
 	"\vtarget_kind\x18\x01 \x01(\rR\n" +

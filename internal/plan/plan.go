@@ -88,7 +88,7 @@ type Domain struct {
 type Machine struct {
 	manifest.Machine
 	Instances []region.InstanceID // the declared ones, ordered by service ID, then by instance index
-	// A removed machine has no idle_watts. It is revoked, and its agent refused, once it has no open grant.
+	// A removed machine keeps its idle_watts until Successor.RevokeMachines revokes it. Its agent is then refused.
 	IsRemoved, IsRevoked bool
 	IsQueryable          bool // as in Domain
 	// FirstIssueIndex is the lowest issue index of a valid certificate. It is 0 unless the machine took the row from

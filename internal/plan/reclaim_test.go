@@ -64,6 +64,8 @@ func checkReclaimedRows(t *rapid.T, active, next *plan.Plan, isUnused []bool) {
 
 func isAnyMachine(region.MachineID) bool { return true }
 
+func isNoMachine(region.MachineID) bool { return false }
+
 func describeMoves(p *plan.Plan) (lines []string) {
 	for _, move := range p.Moves {
 		lines = append(lines, formatPlacement(p, move.Origin)+" to "+formatPlacement(p, move.Destination))
@@ -81,7 +83,7 @@ func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 			next := buildSuccessor(t, active, func(successor *plan.Successor) {
 				successor.ReclaimRows(1, func(id region.InstanceID) bool { return isUnused[id] })
 				successor.ReclaimMachines(isAnyMachine)
-				defer successor.RevokeMachines(isAnyMachine)
+				defer successor.RevokeMachines(isAnyMachine, isNoMachine)
 				machine := rapid.IntRange(0, len(active.Machines)-1).Draw(t, "machine")
 				switch hosted, kind := active.Machines[machine].Instances, rapid.IntRange(0, 3).Draw(t, "kind"); {
 				case kind == 3:
@@ -127,7 +129,7 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 			successor.ReclaimMachines(isAnyMachine)
 			successor.ReclaimDomains(func(region.DomainID) bool { return true })
 			change(successor)
-			successor.RevokeMachines(isAnyMachine)
+			successor.RevokeMachines(isAnyMachine, isNoMachine)
 		})
 	}
 	for step := 1; step < 200; step++ {
@@ -195,7 +197,7 @@ func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			successor.Declare(declared, true)
-			successor.RevokeMachines(isAnyMachine)
+			successor.RevokeMachines(isAnyMachine, isNoMachine)
 		})
 		for id, row := range active.Instances {
 			if owner := active.GetDirectoryOwner(region.InstanceID(id)); active.Instances[owner].Machine != row.Machine {

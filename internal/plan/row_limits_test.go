@@ -141,7 +141,7 @@ func repeatChanges(b *testing.B, serviceType manifest.ServiceType) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			successor.ReclaimMachines(isAnyMachine)
 			successor.Declare(changed, true)
-			successor.RevokeMachines(isAnyMachine)
+			successor.RevokeMachines(isAnyMachine, isNoMachine)
 			if active, err = successor.Build(); err != nil {
 				b.Fatal(err)
 			}

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
@@ -69,10 +71,19 @@ func (s *Successor) NoteLaunchChange(service region.ServiceID) {
 }
 
 // RevokeMachines revokes each removed machine for which isIdle is true. The others may be on, and keep their idle_watts (P2).
-func (s *Successor) RevokeMachines(isIdle func(region.MachineID) bool) {
-	for id := range s.next.Machines {
+// So does one for which isHeard is true, because nothing would show when a revoked machine is off, unless a declared machine
+// has its address and so stands for its host.
+func (s *Successor) RevokeMachines(isIdle, isHeard func(region.MachineID) bool) {
+	declaredAddresses := sync.OnceValue(func() map[netip.Addr]bool {
+		addresses := map[netip.Addr]bool{}
+		for _, machine := range s.next.Machines {
+			addresses[machine.Address] = addresses[machine.Address] || !machine.IsRemoved
+		}
+		return addresses
+	})
+	for id := range region.MachineID(len(s.next.Machines)) {
 		machine := &s.next.Machines[id]
-		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(region.MachineID(id)))
+		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(id) && (machine.IdleWatts == 0 || !isHeard(id) || declaredAddresses()[machine.Address]))
 		if machine.IsRevoked {
 			machine.IdleWatts = 0
 		}

@@ -132,7 +132,7 @@ func TestSuccessorDeclaresTheManifestUnderStableIDs(t *testing.T) {
 			encodedActive := active.Encode()
 			next := buildSuccessor(t, active, func(successor *plan.Successor) {
 				change(successor)
-				successor.RevokeMachines(isAnyMachine) // the others keep their idle_watts
+				successor.RevokeMachines(isAnyMachine, isNoMachine) // the others keep their idle_watts
 			})
 			if difference := cmp.Diff(describeDeclarations(expected), describeDeclarations(next)); difference != "" {
 				t.Fatalf("declarations (-expected +actual):\n%s", difference)

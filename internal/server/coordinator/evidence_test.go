@@ -9,6 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -53,4 +54,28 @@ func TestFenceAgentIsAskedOnlyAboutWhatHoldsSomethingUp(t *testing.T) {
 	if !l.state.GetMachine(3).IsFenced || !l.state.GetMachine(4).IsFenced || len(l.state.ListReplacements()) != 1 {
 		t.Errorf("events = %+v, expected the fence of both machines and one replacement", l.state.Events())
 	}
+}
+
+func TestLostRemovedMachineFreesItsIdleWatts(t *testing.T) {
+	const declared = "  replace_after: 20s\ndomains: [{name: site, budget_watts: 100}]\nservices: []\nmachines:\n- {name: m1, address: 127.1.0.1, domain: site}\n"
+	state := ledger.NewState(regiontest.CompilePlan(t, declared+"- {name: m2, address: 127.1.0.2, domain: site, idle_watts: 50}"))
+	successor := plan.NewSuccessor(state.Plan(), 1)
+	successor.Declare(regiontest.CompilePlan(t, declared), true)
+	next, err := successor.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &testLeader{t: t, Coordinator: New(0, ledger.NewState(next), NewConfig())}
+	l.startTerm(ledger.TermStartCold)
+	l.bootMachine(m1, "first")
+	l.bootMachine(m2, "first")
+	expectDraw := func(expectedWatts float64, delay time.Duration, machines ...region.MachineID) {
+		t.Helper()
+		if l.advanceTime(delay, machines...); l.state.GetDraw(0).Watts() != expectedWatts {
+			t.Fatalf("draw at %v = %v W, expected %v W", l.now.Sub(0), l.state.GetDraw(0), expectedWatts)
+		}
+	}
+	expectDraw(50, time.Minute, m1, m2)
+	expectDraw(50, 20*time.Second, m1)
+	expectDraw(0, 10*time.Second, m1)
 }

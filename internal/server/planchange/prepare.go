@@ -170,7 +170,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 			b.successor.NoteLaunchChange(service)
 		}
 	}
-	b.successor.RevokeMachines(b.State.IsMachineIdle)
+	b.successor.RevokeMachines(b.State.IsMachineIdle, b.State.ReadySet().IsConfirmed)
 	if next, err = b.successor.Build(); err != nil {
 		return nil, err
 	}

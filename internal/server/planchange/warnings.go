@@ -71,7 +71,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("removed instances keep running, with their power and ports, unless you pass --stop-removed", running)
 	}
 	warn("removed instances on silent machines keep their power until lumen fence names", b.listSilentOrigins(next))
-	warn("the idle_watts of revoked machines are no longer charged; power off", b.listFreedMachines(next))
+	warn("removed machines keep their idle_watts and their certificates while they are heard; power off", b.listRemovedLiveMachines(next))
 	if request.Manifest != nil {
 		moves := column.Map(next.Moves, func(move plan.Move) string { return formatMove(next, move) })
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
@@ -119,10 +119,9 @@ func (b *builder) listReaddressedMachines(next *plan.Plan) (names []string) {
 	return names
 }
 
-// listFreedMachines returns the live machines whose idle_watts end with their revocation.
-func (b *builder) listFreedMachines(next *plan.Plan) (names []string) {
+func (b *builder) listRemovedLiveMachines(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
-		if machine := &b.Active.Plan.Machines[id]; machine.IdleWatts > 0 && next.IsRevoked(id) && b.State.GetMachine(id).Status.IsConfirmed() {
+		if machine := &next.Machines[id]; machine.IdleWatts > 0 && machine.IsRemoved && b.State.GetMachine(id).Status.IsConfirmed() {
 			names = append(names, machine.Name)
 		}
 	}

@@ -51,7 +51,7 @@ func (s *simulation) requestPlanChange(n *node) {
 	s.reclaimRows(successor, n.getState())
 	successor.NoteProcesses(n.getState().BuildProcessFilter())
 	name := s.drawPlanChange(successor, active)
-	successor.RevokeMachines(n.getState().IsMachineIdle)
+	successor.RevokeMachines(n.getState().IsMachineIdle, n.getState().ReadySet().IsConfirmed)
 	next := requireValue(successor.Build())
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
 	stopsRemoved := !s.isInFaultPhase() || s.random.drawChance(0.3)
