@@ -30,15 +30,20 @@ func (u *loadedUnit) callsWait() bool {
 // leaveToSystemd removes the units that cannot be gated. systemd keeps their order, and their dependents
 // inherit their dependencies.
 func (t *translator) leaveToSystemd(units map[*manifest.ImportedService]*loadedUnit) {
-	removed := map[string]*manifest.ImportedService{}
+	removed, early := map[string]*manifest.ImportedService{}, t.findEarlyUnits()
 	for _, service := range t.Services {
-		if service.Type == manifest.TypeGated {
+		name := units[service].name
+		if service.Type == manifest.TypeGated && early[name] == "" {
 			continue
 		}
 		removed[service.Name] = service
-		switch name := units[service].name; name.getType() {
-		case ".target":
-		case ".service":
+		switch {
+		case name.getType() == ".target":
+		case early[name] != "" && units[service].callsWait():
+			t.errors.Addf(service.Position, "%s calls lumen wait, which can block the boot: a grant may need %s, and so this unit; remove that call or its drop-in", name, early[name])
+		case early[name] != "" && name.getType() == ".service":
+			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted: a grant may need %s, and so this unit", name, early[name])
+		case name.getType() == ".service":
 			t.AddNotef(service.Position, "%s is left to systemd, and its power is not counted; RemainAfterExit=yes makes it a gated service", name)
 		default:
 			t.AddNotef(service.Position, "%s is left to systemd, because only a service unit can wait for a grant", name)

@@ -87,8 +87,7 @@ func findAddedRequirements(merged *manifest.Manifest, orders map[digraph.Arc]man
 
 // validateRoot relies on the prefix "+" of a command not lifting the unit's root directory.
 func (u *loadedUnit) validateRoot(problems *input.ErrorList) {
-	if u.getBoolean("Service", "RootDirectoryStartOnly", false) ||
-		u.hasBindMount("/usr/bin/lumend", "BindPaths", "BindReadOnlyPaths") && u.hasBindMount("/run/lumen", "BindPaths") {
+	if u.getBoolean("Service", "RootDirectoryStartOnly", false) || u.hasBindMount("/usr/bin/lumend") && u.hasBindMount("/run/lumen") {
 		return
 	}
 	for _, name := range []string{"RootDirectory", "RootImage"} {
@@ -99,8 +98,9 @@ func (u *loadedUnit) validateRoot(problems *input.ErrorList) {
 	}
 }
 
-// hasBindMount reports whether one of the directives, a list of [-]SOURCE[:DESTINATION[:OPTIONS]], gives the unit the host's path.
-func (u *loadedUnit) hasBindMount(path string, directiveNames ...string) (isBound bool) {
+// hasBindMount reports whether a list of [-]SOURCE[:DESTINATION[:OPTIONS]] gives the unit the host's path.
+// A read-only mount suffices, also to connect to a socket (systemd.exec(5)).
+func (u *loadedUnit) hasBindMount(path string) (isBound bool) {
 	for _, found := range u.directives {
 		if found.section != "Service" || found.name != "BindPaths" && found.name != "BindReadOnlyPaths" {
 			continue
@@ -108,7 +108,7 @@ func (u *loadedUnit) hasBindMount(path string, directiveNames ...string) (isBoun
 		isBound = isBound && len(found.words) > 0 // an empty assignment resets both lists
 		for _, word := range found.words {
 			fields := strings.Split(strings.TrimPrefix(strings.Trim(word, `"'`), "-"), ":")
-			isBound = isBound || slices.Contains(directiveNames, found.name) && (len(fields) == 1 || fields[1] == fields[0]) &&
+			isBound = isBound || (len(fields) == 1 || fields[1] == fields[0]) &&
 				strings.HasPrefix(path+"/", strings.TrimSuffix(fields[0], "/")+"/")
 		}
 	}

@@ -20,7 +20,8 @@ func TestImportRefusesUnitThatTheDropInWouldBlock(t *testing.T) {
 	)
 	for name, test := range map[string]struct{ unit, base, expected string }{
 		"root":              {root, "", rootError},
-		"read-only socket":  {root + "BindReadOnlyPaths=/usr /run\n", "", rootError},
+		"read-only socket":  {root + "BindReadOnlyPaths=/usr /run\n", "", noError},
+		"no socket":         {root + "BindReadOnlyPaths=/usr\n", "", rootError},
 		"reset mounts":      {root + "BindPaths=/usr /run\nBindReadOnlyPaths=\n", "", rootError},
 		"bind mounts":       {root + "BindReadOnlyPaths=/usr/bin/lumend\nBindPaths=-/run:/run\n", "", noError},
 		"start only":        {root + "RootDirectoryStartOnly=yes\n", "", noError},
