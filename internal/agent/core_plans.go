@@ -72,7 +72,7 @@ func (c *Core) takeReclaimedGrants() (grants []region.Grant) {
 func (c *Core) holdsDependencies(instance region.InstanceID) bool {
 	compiled := c.view.Plan()
 	for _, edge := range compiled.Services[compiled.GetServiceID(instance)].Dependencies {
-		if state, _ := c.view.GetService(compiled.Edges[edge].To); state == nil {
+		if !c.view.HoldsService(compiled.Edges[edge].To) {
 			return false
 		}
 	}

@@ -24,6 +24,8 @@ type deltaCache []cachedDelta
 
 type cachedDelta struct {
 	*protocol.SharedDelta
+	heldCount int
+	form      readyset.Form
 	buildTime clock.Instant
 }
 
@@ -33,12 +35,12 @@ func (c *deltaCache) getDelta(now clock.Instant, view *readyset.View, interest r
 		return cached.Index != view.Index() && now.Sub(cached.buildTime) > maxCachedDeltaAge
 	})
 	for _, cached := range slices.Backward(*c) {
-		if cached.IsPacked == isPacked && cached.HeldCount == interest.HeldCount && cached.Index >= minIndex && cached.beginsNear(interest.Index) {
+		if cached.IsPacked == isPacked && cached.heldCount == interest.HeldCount && cached.form == interest.Form && cached.Index >= minIndex && cached.beginsNear(interest.Index) {
 			return cached.SharedDelta
 		}
 	}
 	built := &protocol.SharedDelta{Delta: view.BuildDelta(interest), IsPacked: isPacked}
-	*c = append(slices.Delete(*c, 0, max(0, len(*c)+1-maxCachedDeltas)), cachedDelta{built, now})
+	*c = append(slices.Delete(*c, 0, max(0, len(*c)+1-maxCachedDeltas)), cachedDelta{built, interest.HeldCount, interest.Form, now})
 	return built
 }
 

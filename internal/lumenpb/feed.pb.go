@@ -73,7 +73,7 @@ func (x FetchRequest_File) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchRequest_File.Descriptor instead.
 func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Package protocol documents the fields of FeedRequest and FeedUpdate.
@@ -103,6 +103,7 @@ type FeedRequest struct {
 	PreviousSendTime int64    `protobuf:"varint,161,opt,name=previous_send_time,json=previousSendTime,proto3" json:"previous_send_time,omitempty"`
 	// By position in a relay's group, in units of 100 ms, without the trailing zeros.
 	OverdueTimes  []byte `protobuf:"bytes,162,opt,name=overdue_times,json=overdueTimes,proto3" json:"overdue_times,omitempty"`
+	ViewForm      uint32 `protobuf:"varint,14,opt,name=view_form,json=viewForm,proto3" json:"view_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +278,13 @@ func (x *FeedRequest) GetOverdueTimes() []byte {
 	return nil
 }
 
+func (x *FeedRequest) GetViewForm() uint32 {
+	if x != nil {
+		return x.ViewForm
+	}
+	return 0
+}
+
 // The part of a FeedRequest that outlives its replacement by a newer one.
 type FeedRequestHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -399,7 +407,9 @@ type Delta struct {
 	MinReadies   []uint32               `protobuf:"varint,140,rep,packed,name=min_readies,json=minReadies,proto3" json:"min_readies,omitempty"`
 	// Only in packed_delta. For each instance that became ready, the distance from the row's previous index.
 	// 255 stands for the next value of changes, which is a distance above the ready bit.
-	ChangeGaps    []byte `protobuf:"bytes,290,opt,name=change_gaps,json=changeGaps,proto3" json:"change_gaps,omitempty"`
+	ChangeGaps []byte `protobuf:"bytes,290,opt,name=change_gaps,json=changeGaps,proto3" json:"change_gaps,omitempty"`
+	// Only for a request with a view_form.
+	Machines      *MachineDelta `protobuf:"bytes,13,opt,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +542,81 @@ func (x *Delta) GetChangeGaps() []byte {
 	return nil
 }
 
+func (x *Delta) GetMachines() *MachineDelta {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+type MachineDelta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangeAge     uint64                 `protobuf:"varint,1,opt,name=change_age,json=changeAge,proto3" json:"change_age,omitempty"`
+	IsWhole       bool                   `protobuf:"varint,2,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	Words         []uint64               `protobuf:"fixed64,3,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Changes       []uint32               `protobuf:"varint,4,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineDelta) Reset() {
+	*x = MachineDelta{}
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineDelta) ProtoMessage() {}
+
+func (x *MachineDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineDelta.ProtoReflect.Descriptor instead.
+func (*MachineDelta) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MachineDelta) GetChangeAge() uint64 {
+	if x != nil {
+		return x.ChangeAge
+	}
+	return 0
+}
+
+func (x *MachineDelta) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
+func (x *MachineDelta) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+func (x *MachineDelta) GetChanges() []uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type FeedUpdate struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Delta     *Delta                 `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -565,7 +650,7 @@ type FeedUpdate struct {
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +662,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +675,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedUpdate) GetDelta() *Delta {
@@ -759,7 +844,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +856,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +869,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchRequest) GetFile() FetchRequest_File {
@@ -817,7 +902,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +914,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +927,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -876,7 +961,7 @@ type FeedUpdate_Assignment struct {
 
 func (x *FeedUpdate_Assignment) Reset() {
 	*x = FeedUpdate_Assignment{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[7]
+	mi := &file_lumen_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +973,7 @@ func (x *FeedUpdate_Assignment) String() string {
 func (*FeedUpdate_Assignment) ProtoMessage() {}
 
 func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[7]
+	mi := &file_lumen_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +986,7 @@ func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate_Assignment.ProtoReflect.Descriptor instead.
 func (*FeedUpdate_Assignment) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *FeedUpdate_Assignment) GetMachine() uint32 {
@@ -1020,7 +1105,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\x8a\x06\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xa7\x06\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -1048,7 +1133,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\vview_source\x18\xa0\x01 \x01(\rR\n" +
 	"viewSource\x12-\n" +
 	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\x12$\n" +
-	"\roverdue_times\x18\xa2\x01 \x01(\fR\foverdueTimes\"4\n" +
+	"\roverdue_times\x18\xa2\x01 \x01(\fR\foverdueTimes\x12\x1b\n" +
+	"\tview_form\x18\x0e \x01(\rR\bviewForm\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +
@@ -1056,7 +1142,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"PlanStatus\x12.\n" +
 	"\x06active\x18\x01 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06active\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\rR\x0ffirstGeneration\x12.\n" +
-	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xb1\x03\n" +
+	"\x06staged\x18\x03 \x01(\v2\x16.lumen.v1.PlanRevisionR\x06staged\"\xe5\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -1077,7 +1163,14 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\vmin_readies\x18\x8c\x01 \x03(\rR\n" +
 	"minReadies\x12 \n" +
 	"\vchange_gaps\x18\xa2\x02 \x01(\fR\n" +
-	"changeGaps\"\xbb\v\n" +
+	"changeGaps\x122\n" +
+	"\bmachines\x18\r \x01(\v2\x16.lumen.v1.MachineDeltaR\bmachines\"x\n" +
+	"\fMachineDelta\x12\x1d\n" +
+	"\n" +
+	"change_age\x18\x01 \x01(\x04R\tchangeAge\x12\x19\n" +
+	"\bis_whole\x18\x02 \x01(\bR\aisWhole\x12\x14\n" +
+	"\x05words\x18\x03 \x03(\x06R\x05words\x12\x18\n" +
+	"\achanges\x18\x04 \x03(\rR\achanges\"\xbb\v\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -1156,43 +1249,45 @@ func file_lumen_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_lumen_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lumen_v1_feed_proto_goTypes = []any{
 	(FetchRequest_File)(0),        // 0: lumen.v1.FetchRequest.File
 	(*FeedRequest)(nil),           // 1: lumen.v1.FeedRequest
 	(*FeedRequestHeader)(nil),     // 2: lumen.v1.FeedRequestHeader
 	(*PlanStatus)(nil),            // 3: lumen.v1.PlanStatus
 	(*Delta)(nil),                 // 4: lumen.v1.Delta
-	(*FeedUpdate)(nil),            // 5: lumen.v1.FeedUpdate
-	(*FetchRequest)(nil),          // 6: lumen.v1.FetchRequest
-	(*FileChunk)(nil),             // 7: lumen.v1.FileChunk
-	(*FeedUpdate_Assignment)(nil), // 8: lumen.v1.FeedUpdate.Assignment
-	(*Reports)(nil),               // 9: lumen.v1.Reports
-	(*Registration)(nil),          // 10: lumen.v1.Registration
-	(*PlanRevision)(nil),          // 11: lumen.v1.PlanRevision
-	(*InstanceStates)(nil),        // 12: lumen.v1.InstanceStates
+	(*MachineDelta)(nil),          // 5: lumen.v1.MachineDelta
+	(*FeedUpdate)(nil),            // 6: lumen.v1.FeedUpdate
+	(*FetchRequest)(nil),          // 7: lumen.v1.FetchRequest
+	(*FileChunk)(nil),             // 8: lumen.v1.FileChunk
+	(*FeedUpdate_Assignment)(nil), // 9: lumen.v1.FeedUpdate.Assignment
+	(*Reports)(nil),               // 10: lumen.v1.Reports
+	(*Registration)(nil),          // 11: lumen.v1.Registration
+	(*PlanRevision)(nil),          // 12: lumen.v1.PlanRevision
+	(*InstanceStates)(nil),        // 13: lumen.v1.InstanceStates
 }
 var file_lumen_v1_feed_proto_depIdxs = []int32{
-	9,  // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
-	10, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
-	11, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
-	11, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
-	11, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
-	11, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
-	11, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
-	4,  // 7: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
-	8,  // 8: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
-	3,  // 9: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
-	0,  // 10: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	11, // 11: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
-	12, // 12: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
-	6,  // 13: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	7,  // 14: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
+	11, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
+	12, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
+	12, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
+	12, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
+	12, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
+	12, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
+	5,  // 7: lumen.v1.Delta.machines:type_name -> lumen.v1.MachineDelta
+	4,  // 8: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
+	9,  // 9: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
+	3,  // 10: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
+	0,  // 11: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
+	12, // 12: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
+	13, // 13: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
+	7,  // 14: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	8,  // 15: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_feed_proto_init() }
@@ -1208,7 +1303,7 @@ func file_lumen_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_feed_proto_rawDesc), len(file_lumen_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

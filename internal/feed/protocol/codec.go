@@ -30,6 +30,7 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		ViewIndex:        uint64(r.Interest.Index),
 		HeldCount:        uint32(r.Interest.HeldCount),
 		FollowsAll:       r.Interest.FollowsAll,
+		ViewForm:         uint32(r.Interest.Form),
 		FollowedOffset:   uint32(r.Interest.FollowedOffset),
 		Followed:         column.Convert[uint32](r.Interest.Followed),
 		NeedsReply:       r.NeedsReply,
@@ -67,7 +68,7 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 		Probe:       Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
 		IsFromRelay: message.IsFromRelay, HasDiverged: message.HasDiverged, ViewSource: ViewSource(message.ViewSource),
 		Interest: readyset.Interest{
-			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll,
+			Index: region.LedgerIndex(message.ViewIndex), HeldCount: int(message.HeldCount), FollowsAll: message.FollowsAll, Form: readyset.Form(min(message.ViewForm, uint32(readyset.FormRecords))),
 			FollowedOffset: int(message.FollowedOffset), Followed: column.Convert[region.ServiceID](message.Followed),
 			Plan: plan.DecodeRevision(message.Plan), NextPlan: plan.DecodeRevision(message.NextPlan),
 		},
@@ -172,8 +173,22 @@ func encodeDelta(delta *readyset.Delta) *lumenpb.Delta {
 		Plan:      delta.Plan.Encode(),
 		FromIndex: uint64(delta.FromIndex), Index: uint64(delta.Index), HeldCount: uint32(delta.HeldCount), FollowCount: uint32(delta.FollowCount),
 		Positions: delta.Positions, ChangeAges: delta.ChangeAges, Flags: delta.Flags, Lengths: delta.Lengths, Words: delta.Words, Changes: delta.Changes,
-		Replacements: delta.Replacements, MinReadies: delta.MinReadies,
+		Replacements: delta.Replacements, MinReadies: delta.MinReadies, Machines: encodeMachines(delta.Machines),
 	}
+}
+
+func encodeMachines(delta *readyset.MachineDelta) *lumenpb.MachineDelta {
+	if delta == nil {
+		return nil
+	}
+	return &lumenpb.MachineDelta{ChangeAge: delta.ChangeAge, IsWhole: delta.IsWhole, Words: delta.Words, Changes: delta.Changes}
+}
+
+func decodeMachines(message *lumenpb.MachineDelta) *readyset.MachineDelta {
+	if message == nil {
+		return nil
+	}
+	return &readyset.MachineDelta{ChangeAge: message.ChangeAge, IsWhole: message.IsWhole, Words: message.Words, Changes: message.Changes}
 }
 
 func decodeDelta(message *lumenpb.Delta) readyset.Delta {
@@ -183,6 +198,7 @@ func decodeDelta(message *lumenpb.Delta) readyset.Delta {
 		HeldCount: int(message.GetHeldCount()), FollowCount: int(message.GetFollowCount()),
 		Positions: message.GetPositions(), ChangeAges: message.GetChangeAges(), Flags: message.GetFlags(), Lengths: message.GetLengths(),
 		Words: message.GetWords(), Changes: message.GetChanges(), Replacements: message.GetReplacements(), MinReadies: message.GetMinReadies(),
+		Machines: decodeMachines(message.GetMachines()),
 	}
 }
 

@@ -13,41 +13,44 @@ const (
 	plainChangesPerWord  = 2
 )
 
-// changeLog holds the recent changes of one service, so that a subscriber costs only its index. A nil log holds none.
+// changeLog holds the recent changes of one bitmap, so that a subscriber costs only its index. A nil log holds none.
 type changeLog struct {
 	baseIndex region.LedgerIndex // the log holds every change after this index
 	changes   []uint32
 	batches   []changeBatch // divides changes, oldest first
 }
 
-// changeBatch is the changes of one logChanges. index is an upper bound on theirs.
+// changeBatch is the changes of one appendChanges. index is an upper bound on theirs.
 type changeBatch struct {
 	index       region.LedgerIndex
 	changeCount int
 }
 
-func (s *ServiceState) getChangeLimit(changesPerWord int) int {
-	return changesPerWord * (len(s.Words) - 1)
+func (s *serviceRecords) getChangeLimit(changesPerWord int) int {
+	return changesPerWord * (len(s.words) - 1)
 }
 
-// logChanges must precede the update of changeIndexes. A service of one word gets no log.
+// logChanges sets the change index of a service. A service of one word gets no log.
 func (v *View) logChanges(position uint32, changes []uint32, index region.LedgerIndex) {
-	if v.logs == nil || len(changes) == 0 {
-		return
+	if v.logs != nil && len(changes) > 0 {
+		v.logs[position] = v.logs[position].appendChanges(changes, v.changeIndexes[position], index, v.services[position].getChangeLimit(v.loggedChangesPerWord))
 	}
-	limit := v.services[position].getChangeLimit(v.loggedChangesPerWord)
+	v.changeIndexes[position] = index
+}
+
+// appendChanges returns the log with changes, which follow previousIndex, or nil if they exceed limit.
+func (l *changeLog) appendChanges(changes []uint32, previousIndex, index region.LedgerIndex, limit int) *changeLog {
 	if len(changes) > limit {
-		v.logs[position] = nil
-		return
+		return nil
 	}
-	if v.logs[position] == nil {
-		v.logs[position] = &changeLog{baseIndex: v.changeIndexes[position]}
+	if l == nil {
+		l = &changeLog{baseIndex: previousIndex}
 	}
-	log := v.logs[position]
-	if len(log.changes)+len(changes) > 2*limit { // so that the copying costs at most one move per change
-		log.dropOldest(limit - len(changes))
+	if len(l.changes)+len(changes) > 2*limit { // so that the copying costs at most one move per change
+		l.dropOldest(limit - len(changes))
 	}
-	log.changes, log.batches = append(log.changes, changes...), append(log.batches, changeBatch{index, len(changes)})
+	l.changes, l.batches = append(l.changes, changes...), append(l.batches, changeBatch{index, len(changes)})
+	return l
 }
 
 // dropOldest keeps at most maxChangeCount changes, and reuses the memory of the others.

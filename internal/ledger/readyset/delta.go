@@ -3,7 +3,6 @@ package readyset
 import (
 	"fmt"
 	"iter"
-	"math/bits"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -18,6 +17,8 @@ type Delta struct {
 	Plan                   plan.Revision
 	FromIndex, Index       region.LedgerIndex
 	HeldCount, FollowCount int
+	// Without Machines, the rows hold the ready instances and not the records.
+	Machines *MachineDelta
 
 	// One row for each service that changed, or that is new to the view and has ever changed.
 	Positions  []uint32
@@ -25,8 +26,8 @@ type Delta struct {
 	Flags      []byte
 	Lengths    []uint32 // the row's number of Words if it has flagWhole, and otherwise of Changes
 
-	Words   []uint64 // none for a service with no ready instance
-	Changes []uint32 // in order: an instance index above one bit that says whether it is ready
+	Words   []uint64 // none for a service with no record
+	Changes []uint32 // in order: an instance index above one bit that says whether it has a record
 	// Replacements has, for each row with flagReplacements, a count and then the ID and the machine of each ready replacement.
 	Replacements []uint32
 	// MinReadies has the lowered min_ready of each row with flagMinReady. Any other row has the declared one.
@@ -73,11 +74,14 @@ func (v *View) Apply(delta *Delta) error {
 }
 
 func (v *View) canUse(delta *Delta) bool {
+	if delta.Machines != nil && v.machines == nil && (!delta.Machines.IsWhole || delta.HeldCount > 0) {
+		return false
+	}
 	return delta.FromIndex <= v.index && delta.Index >= v.index && delta.HeldCount <= len(v.services) && delta.FollowCount >= len(v.services)
 }
 
 func (v *View) checkDelta(delta *Delta) error {
-	if !v.isWellFormed(delta) || !v.hasValidReplacements(delta) || !delta.hasAllMinReadies() {
+	if !v.isWellFormed(delta) || !v.hasValidReplacements(delta) || !delta.hasAllMinReadies() || !delta.Machines.isWellFormed(len(v.plan.Machines)) {
 		return fmt.Errorf("apply delta at ledger index %d: it does not fit this plan's followed services", delta.Index)
 	}
 	return nil
@@ -87,6 +91,16 @@ func (v *View) applyRows(delta *Delta) {
 	heldCount := len(v.services)
 	if v.index == 0 { // any earlier entry may have activated the plan
 		v.planIndex = delta.Index
+	}
+	switch {
+	case delta.Machines == nil && v.machines != nil:
+		v.dropMachines()
+	case delta.Machines != nil && v.machines == nil:
+		heldCount = 0 // every row replaces ready instances by records
+		v.dropIntersections()
+	}
+	if delta.Machines != nil {
+		v.applyMachines(delta)
 	}
 	v.holdServices(delta.FollowCount)
 	words, changes, replacements, minReadies := delta.Words, delta.Changes, delta.Replacements, delta.MinReadies
@@ -105,18 +119,18 @@ func (v *View) applyRows(delta *Delta) {
 			changes = changes[length:]
 		}
 		state := &v.services[position]
-		state.HasRecords, state.loweredMinReady = delta.Flags[row]&flagHasRecords != 0, 0
+		state.hasRecords, state.loweredMinReady = delta.Flags[row]&flagHasRecords != 0, 0
 		if delta.Flags[row]&flagMinReady != 0 {
 			state.loweredMinReady, minReadies = minReadies[0], minReadies[1:]
 		}
 		if delta.Flags[row]&flagReplacements != 0 {
-			state.Replacements, replacements, _ = cutReplacements(replacements)
+			state.replacements, replacements, _ = cutReplacements(replacements)
 			state.replacementIndex = changeIndex
 		} else if delta.FromIndex == 0 || int(position) >= delta.HeldCount { // a row from the start omits an empty list
-			state.Replacements, state.replacementIndex = nil, changeIndex
+			state.replacements, state.replacementIndex = nil, changeIndex
 		}
 	}
-	v.index = delta.Index
+	v.setIndex(delta.Index)
 }
 
 func (v *View) getServiceAt(position int) region.ServiceID {
@@ -130,7 +144,8 @@ func (v *View) countInstances(position int) int {
 	return v.plan.CountServiceInstances(v.getServiceAt(position))
 }
 
-func countWords(bitCount int) int { return (bitCount + 63) / 64 }
+// setIndex follows or precedes every change of the records or the machines.
+func (v *View) setIndex(index region.LedgerIndex) { v.index, v.version = index, v.version+1 }
 
 func (v *View) isWellFormed(delta *Delta) bool {
 	followCount := len(v.followed)
@@ -151,10 +166,7 @@ func (v *View) isWellFormed(delta *Delta) bool {
 			changes = changes[length:]
 			continue
 		}
-		if length == 0 {
-			continue
-		}
-		if length > len(words) || length != countWords(instanceCount) || instanceCount%64 != 0 && words[length-1]>>(instanceCount%64) != 0 {
+		if length > len(words) || !isWholeBitmap(words[:length], instanceCount) {
 			return false
 		}
 		words = words[length:]
@@ -172,31 +184,19 @@ func (v *View) holdServices(count int) {
 	v.services, v.changeIndexes = slices.Grow(v.services, addedCount), append(v.changeIndexes, make([]region.LedgerIndex, addedCount)...)
 	for position := len(v.services); position < count; position++ {
 		wordCount := countWords(v.countInstances(position))
-		v.services, words = append(v.services, ServiceState{Words: words[:wordCount:wordCount]}), words[wordCount:]
+		v.services, words = append(v.services, serviceRecords{bitmap: bitmap{words: words[:wordCount:wordCount]}}), words[wordCount:]
 	}
 }
 
 func (v *View) replaceWords(position uint32, words []uint64, changeIndex region.LedgerIndex) {
-	state := &v.services[position]
-	state.ReadyCount, v.changeIndexes[position] = 0, changeIndex
-	clear(state.Words[len(words):])
-	for i, word := range words {
-		state.Words[i] = word
-		state.ReadyCount += int32(bits.OnesCount64(word))
-	}
+	v.services[position].replace(words)
+	v.changeIndexes[position] = changeIndex
 	if v.logs != nil {
 		v.logs[position] = nil
 	}
 }
 
 func (v *View) applyChanges(position uint32, changes []uint32, changeIndex region.LedgerIndex) {
-	state := &v.services[position]
+	v.services[position].applyChanges(changes)
 	v.logChanges(position, changes, changeIndex)
-	words, readyCount := state.Words, state.ReadyCount
-	for _, change := range changes {
-		word, shift, value := &words[change>>1/64], change>>1%64, uint64(change&1)
-		readyCount += int32(value) - int32(*word>>shift&1)
-		*word = *word&^(1<<shift) | value<<shift
-	}
-	state.ReadyCount, v.changeIndexes[position] = readyCount, changeIndex
 }

@@ -80,8 +80,10 @@ func TestApplyRefusesADeltaOutsideThePlan(t *testing.T) {
 		{Positions: []uint32{0}, Flags: []byte{0}, Lengths: []uint32{2}, Changes: []uint32{1, 101 << 1}},
 		{Positions: []uint32{0}, Flags: []byte{flagWhole}, Lengths: []uint32{1}, Words: []uint64{1}},
 		{Positions: []uint32{0}, Flags: []byte{flagWhole}, Lengths: []uint32{2}, Words: []uint64{1, 1 << 63}},
+		{Machines: &MachineDelta{IsWhole: true, Words: []uint64{1 << 2}}},
+		{Machines: &MachineDelta{IsWhole: true, Changes: []uint32{2 << 1}}},
 	} {
-		delta.Index, delta.FollowCount, delta.ChangeAges = 1, 2, []uint64{0}
+		delta.Index, delta.FollowCount, delta.ChangeAges = 1, 2, make([]uint64, len(delta.Positions))
 		if err := view.Apply(&delta); err == nil || view.Index() != 0 || view.IsReady(0) {
 			t.Errorf("Apply(%+v) = %v at index %d, expected an error and no change", delta, err, view.Index())
 		}

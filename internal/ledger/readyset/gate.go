@@ -13,6 +13,22 @@ type readiness interface {
 	GetMinReady(region.ServiceID) int
 }
 
+// recordView is the readiness of a view's records, suspended ones included.
+type recordView struct{ *View }
+
+func (v recordView) IsReady(instance region.InstanceID) bool {
+	placement := v.plan.GetInstance(instance)
+	position, isHeld := v.findPosition(placement.Service)
+	return isHeld && !placement.IsRemoved && testBit(v.services[position].words, uint32(placement.Index))
+}
+
+func (v recordView) CountReady(service region.ServiceID) int {
+	if position, isHeld := v.findPosition(service); isHeld {
+		return int(v.services[position].count) + len(v.services[position].replacements)
+	}
+	return 0
+}
+
 func isEdgeSatisfied(ready readiness, edge plan.Edge, machine region.MachineID) bool {
 	if !edge.MachineScope {
 		return ready.CountReady(edge.To) >= ready.GetMinReady(edge.To)

@@ -18,8 +18,8 @@ func (s *Set) SetLoweredMinReady(service region.ServiceID, count int) {
 
 // GetMinReady is Set.GetMinReady as of the view's index. It is the declared value for a service that the view does not hold.
 func (v *View) GetMinReady(service region.ServiceID) int {
-	if state, _ := v.GetService(service); state != nil && state.loweredMinReady > 0 {
-		return int(state.loweredMinReady)
+	if position, isHeld := v.findPosition(service); isHeld && v.services[position].loweredMinReady > 0 {
+		return int(v.services[position].loweredMinReady)
 	}
 	return v.plan.Services[service].MinReady
 }

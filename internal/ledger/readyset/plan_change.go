@@ -36,19 +36,20 @@ func (v *View) ReplacePlan(next *plan.Plan) {
 func (v *View) MirrorPlan(set *Set, ledgerIndex region.LedgerIndex) {
 	v.adoptPlan(set.plan, ledgerIndex)
 	v.holdServices(len(set.plan.Services))
-	v.index = ledgerIndex
+	v.setIndex(ledgerIndex)
+	v.machines.replace(set.confirmed.Words())
 	var changes []uint32
 	for position, expected := range NewMirror(set, ledgerIndex).services {
 		state := &v.services[position]
 		changes = changes[:0]
-		for i, word := range expected.Words {
-			for difference := word ^ state.Words[i]; difference != 0; difference &= difference - 1 {
+		for i, word := range expected.words {
+			for difference := word ^ state.words[i]; difference != 0; difference &= difference - 1 {
 				shift := bits.TrailingZeros64(difference)
 				changes = append(changes, uint32(64*i+shift)<<1|uint32(word>>shift&1))
 			}
 		}
-		if len(changes) > 0 || state.HasRecords != expected.HasRecords {
-			state.HasRecords = expected.HasRecords
+		if len(changes) > 0 || state.hasRecords != expected.hasRecords {
+			state.hasRecords = expected.hasRecords
 			v.applyChanges(uint32(position), changes, ledgerIndex)
 		}
 		v.mirrorReplacements(set, region.ServiceID(position))
@@ -57,9 +58,14 @@ func (v *View) MirrorPlan(set *Set, ledgerIndex region.LedgerIndex) {
 }
 
 // adoptPlan truncates or extends each bitmap to the instance count of next. A source and its subscribers do
-// the same, and so remain equal.
+// the same, and so remain equal. Any record may now be on another machine, which counts as a change of all machines.
 func (v *View) adoptPlan(next *plan.Plan, ledgerIndex region.LedgerIndex) {
 	v.plan, v.nextPlan, v.planIndex = next, nil, ledgerIndex
+	v.dropIntersections()
+	if v.machines != nil {
+		v.machines.resize(len(next.Machines))
+		v.machines.dropLog(ledgerIndex)
+	}
 	if v.logs != nil {
 		v.logs = append(v.logs, make([]*changeLog, len(next.Services)-len(v.logs))...)
 	}
@@ -69,19 +75,6 @@ func (v *View) adoptPlan(next *plan.Plan, ledgerIndex region.LedgerIndex) {
 		if v.logs != nil && v.logs[position] != nil {
 			v.logs[position].truncate(instanceCount)
 		}
-	}
-}
-
-func (s *ServiceState) resize(instanceCount int) {
-	for i := instanceCount / 64; i < len(s.Words); i++ {
-		dropped := s.Words[i] &^ (1<<max(0, instanceCount-64*i) - 1)
-		s.Words[i] &^= dropped
-		s.ReadyCount -= int32(bits.OnesCount64(dropped))
-	}
-	if wordCount := countWords(instanceCount); wordCount != len(s.Words) {
-		words := make([]uint64, wordCount)
-		copy(words, s.Words)
-		s.Words = words
 	}
 }
 
@@ -113,6 +106,8 @@ func (v *View) applyUnderNextPlan(delta *Delta) error {
 	if isComplete {
 		v.ReplacePlan(trial.plan)
 		v.hasProof = trial.hasProof
+	} else if delta.Machines == nil && v.machines != nil {
+		v.dropMachines() // under the former placements
 	}
 	v.adoptPlan(trial.plan, delta.Index)
 	v.applyRows(delta)

@@ -32,16 +32,17 @@ func (s *Set) CountReplacement(replacement plan.Replacement, isConfirmed bool, s
 // mirrorReplacements takes the ready replacements of a service from set.
 func (v *View) mirrorReplacements(set *Set, service region.ServiceID) {
 	state, ready, hasRecords := &v.services[service], set.replacements[service], set.CountRecorded(service) > 0
-	if !slices.Equal(state.Replacements, ready) {
-		state.Replacements, state.replacementIndex, v.changeIndexes[service] = ready, v.index, v.index
+	if !slices.Equal(state.replacements, ready) {
+		state.replacements, state.replacementIndex, v.changeIndexes[service] = ready, v.index, v.index
 	}
-	if state.HasRecords != hasRecords {
-		state.HasRecords, v.changeIndexes[service] = hasRecords, v.index
+	if state.hasRecords != hasRecords {
+		state.hasRecords, v.changeIndexes[service] = hasRecords, v.index
 	}
 }
 
 // MirrorReplacements follows Mirror, and takes the replacements whose records or machines have changed.
 func (v *View) MirrorReplacements(set *Set, ids []region.InstanceID) {
+	v.setIndex(v.index)
 	for _, id := range ids {
 		service := v.plan.GetServiceID(id)
 		v.mirrorReplacements(set, service)

@@ -1,6 +1,7 @@
 package readyset
 
 import (
+	"sync"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -12,29 +13,20 @@ import (
 // 5 s staleness limit (P5) for clock drift and delivery.
 const MaxAge = 4500 * time.Millisecond
 
-// ServiceState is the ready instances of one service.
-type ServiceState struct {
-	Words      []uint64 // a bitmap by region.InstanceIndex
-	ReadyCount int32    // of Words
-	HasRecords bool     // also if all of them are suspended
-	// Replacements lists the ready ones, sorted. It is replaced, never modified.
-	Replacements []plan.Replacement
-
+// serviceRecords is the ready records of one service.
+type serviceRecords struct {
+	bitmap          // by region.InstanceIndex
+	hasRecords bool // also if they are those of replacements
+	// replacements lists the ready ones, sorted. It is replaced, never modified.
+	replacements     []plan.Replacement
 	loweredMinReady  uint32             // or 0
-	replacementIndex region.LedgerIndex // an upper bound on the last change of Replacements
+	replacementIndex region.LedgerIndex // an upper bound on the last change of replacements
+	ready            *ServiceState      // nil until intersect needs it
 }
 
-// CountReady returns the number of ready instances and replacements.
-func (s *ServiceState) CountReady() int { return int(s.ReadyCount) + len(s.Replacements) }
-
-// IsReady reports whether the instance with the given index is ready.
-func (s *ServiceState) IsReady(index region.InstanceIndex) bool {
-	return s.Words[index/64]&(1<<(index%64)) != 0
-}
-
-// View is a replica of the ready instances of the services that it follows, with a proof of how
-// recently it was current. The followed services form a list that only grows, and the view holds a
-// prefix of it, so two counts tell an upstream what is missing. A View is not safe for concurrent use.
+// View is a replica of the ready records of the services that it follows and of the confirmed machines, with a proof of how
+// recently it was current. The followed services form a list that only grows, and the view holds a prefix of it, so two
+// counts tell an upstream what is missing. Between two changes of a View, its queries other than BuildDelta may run concurrently.
 type View struct {
 	plan, nextPlan *plan.Plan
 	index          region.LedgerIndex
@@ -46,11 +38,16 @@ type View struct {
 	positions map[region.ServiceID]int32
 
 	// These are indexed by position. changeIndexes is separate because deltas are built by scanning it.
-	services      []ServiceState
+	services      []serviceRecords
 	changeIndexes []region.LedgerIndex
 	logs          []*changeLog // nil unless the view builds deltas
 
 	loggedChangesPerWord int
+
+	// machines is nil at index 0, and while an upstream of b72c9077 sends the ready instances in place of the records.
+	machines *machineSet
+	version  uint64      // counts the changes of the view
+	mutex    *sync.Mutex // lets concurrent queries call intersect
 
 	proofTime      clock.Instant
 	hasProof       bool
@@ -59,11 +56,13 @@ type View struct {
 
 // NewView returns a view at index 0 that follows no service and is not fresh.
 func NewView(compiled *plan.Plan) *View {
-	return &View{plan: compiled, positions: map[region.ServiceID]int32{}}
+	v := NewCompleteView(compiled)
+	v.positions = map[region.ServiceID]int32{}
+	return v
 }
 
 // NewCompleteView is NewView for a view that follows every service.
-func NewCompleteView(compiled *plan.Plan) *View { return &View{plan: compiled} }
+func NewCompleteView(compiled *plan.Plan) *View { return &View{plan: compiled, mutex: &sync.Mutex{}} }
 
 // Plan returns the plan that the view's IDs refer to.
 func (v *View) Plan() *plan.Plan { return v.plan }
@@ -74,7 +73,7 @@ func (v *View) Index() region.LedgerIndex { return v.index }
 // Reset returns the view to index 0. It keeps following the same services.
 func (v *View) Reset() {
 	v.index, v.planIndex, v.services, v.changeIndexes, v.hasProof = 0, 0, nil, nil, false
-	v.coldStartIndex = 0
+	v.coldStartIndex, v.machines = 0, nil
 }
 
 // Follow adds a service to those that the view asks for, and reports whether it is new.
@@ -87,6 +86,19 @@ func (v *View) Follow(service region.ServiceID) bool {
 	return true
 }
 
+// Form says what a subscriber's bitmaps mean.
+type Form uint8
+
+// The numeric values are part of the wire format.
+const (
+	// FormReadyOnly is that of a subscriber of b72c9077, whose upstream must intersect the two sets for it.
+	FormReadyOnly Form = iota
+	// FormReady holds ready instances or nothing, and asks for the records and the machines.
+	FormReady
+	// FormRecords holds the records and the machines.
+	FormRecords
+)
+
 // Interest tells an upstream what a view holds and follows.
 type Interest struct {
 	// NextPlan is that of View.HoldPlan, or the zero value.
@@ -94,6 +106,7 @@ type Interest struct {
 	Index          region.LedgerIndex
 	HeldCount      int
 	FollowsAll     bool
+	Form           Form
 	// Followed is the list of followed services from position FollowedOffset on.
 	FollowedOffset int
 	Followed       []region.ServiceID
@@ -119,6 +132,10 @@ func (v *View) GetInterest(knownCount int) Interest {
 	offset := min(knownCount, len(v.followed))
 	interest := Interest{
 		Plan: v.plan.Revision, Index: v.index, HeldCount: len(v.services), FollowsAll: v.positions == nil, FollowedOffset: offset, Followed: v.followed[offset:],
+		Form: FormReady,
+	}
+	if v.machines != nil {
+		interest.Form = FormRecords
 	}
 	if v.nextPlan != nil {
 		interest.NextPlan = v.nextPlan.Revision
@@ -126,17 +143,32 @@ func (v *View) GetInterest(knownCount int) Interest {
 	return interest
 }
 
-// GetService returns the state of a service and an upper bound on the index of its last change.
-// The state is nil if the view does not hold the service yet. The caller must not modify it.
-func (v *View) GetService(service region.ServiceID) (*ServiceState, region.LedgerIndex) {
+// findPosition returns false if the view does not hold service.
+func (v *View) findPosition(service region.ServiceID) (int, bool) {
 	position, isFollowed := int32(service), true
 	if v.positions != nil {
 		position, isFollowed = v.positions[service]
 	}
-	if !isFollowed || int(position) >= len(v.services) {
+	return int(position), isFollowed && int(position) < len(v.services)
+}
+
+// HoldsService reports whether the view has received service.
+func (v *View) HoldsService(service region.ServiceID) bool {
+	_, isHeld := v.findPosition(service)
+	return isHeld
+}
+
+// GetService returns the state of a service and an upper bound on the index of its last change.
+// The state is nil if the view does not hold the service yet. It is valid until the view changes, and the caller must not modify it.
+func (v *View) GetService(service region.ServiceID) (*ServiceState, region.LedgerIndex) {
+	position, isHeld := v.findPosition(service)
+	if !isHeld {
 		return nil, 0
 	}
-	return &v.services[position], max(v.changeIndexes[position], v.planIndex)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	state := v.intersect(position)
+	return state, max(v.changeIndexes[position], v.planIndex)
 }
 
 // CountReady returns the number of ready instances of a service that the view holds, and otherwise 0.
@@ -149,14 +181,17 @@ func (v *View) CountReady(service region.ServiceID) int {
 
 // IsReady reports whether the view holds the service of an instance, and shows the instance ready.
 func (v *View) IsReady(instance region.InstanceID) bool {
-	placement := v.plan.GetInstance(instance)
-	state, _ := v.GetService(placement.Service)
-	return state != nil && !placement.IsRemoved && state.IsReady(placement.Index)
+	return recordView{v}.IsReady(instance) && (v.machines == nil || testBit(v.machines.words, uint32(v.plan.GetPlacement(instance).Machine)))
 }
 
 // AreHardDependenciesReady reports whether every hard edge of an instance or a replacement on machine is satisfied.
 func (v *View) AreHardDependenciesReady(instance region.InstanceID, machine region.MachineID) bool {
 	return areHardDependenciesReady(v, v.plan.LocateInstance(instance, machine), instance.IsPreparation())
+}
+
+// AreHardDependenciesRecorded is AreHardDependenciesReady as if every machine with a declared instance were confirmed.
+func (v *View) AreHardDependenciesRecorded(instance region.InstanceID, machine region.MachineID) bool {
+	return areHardDependenciesReady(recordView{v}, v.plan.LocateInstance(instance, machine), instance.IsPreparation())
 }
 
 // RecordProof notes that the view holds every entry that was committed at proofTime.

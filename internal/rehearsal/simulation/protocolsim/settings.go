@@ -22,6 +22,7 @@ type settings struct {
 	hasAutomaticHandover    bool
 	hasGatedServices        bool
 	reclaimsRows            bool
+	hasTwoBuilds            bool // see hasFormerBuild
 	hasReplacements         bool // replacementFaultKinds occur too
 
 	// dialDelay is that of a region of up to full size, so that the dial policy acts although the region is small.

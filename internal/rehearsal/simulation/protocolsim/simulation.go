@@ -99,6 +99,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	}
 	s.settings = drawSettings(s.random)
 	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
+	s.settings.hasTwoBuilds = seed%5 == 0
 	s.settings.hasReplacements = seed >= FirstReplacementSeed
 	if s.settings.hasReplacements {
 		s.settings.hasOperator, s.settings.hasPlanChanges = seed%3 > 0, seed%3 == 2

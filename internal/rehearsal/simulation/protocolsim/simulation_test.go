@@ -175,7 +175,7 @@ func requireCoverage(t *testing.T, first uint64, counts map[string]int) {
 	expected := []string{
 		"lost message", "delayed message", "duplicated message", "old disk", "dead minority",
 		"election", "warm failover", "snapshot transfer", "registration", "adoption without a record", "wave", "waiver", "absence",
-		"launch", "answered lookup", "delayed write", "postponed dial", "message dropped by a full link",
+		"launch", "answered lookup", "delayed write", "postponed dial", "request of the former build", "message dropped by a full link",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, kind.name)

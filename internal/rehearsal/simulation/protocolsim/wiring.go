@@ -114,6 +114,10 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 			continue
 		}
 		encoded := copyThroughBytes(route.AdaptRequest(index, request).Encode())
+		if s.hasFormerBuild(request.Probe.Nonce) {
+			s.result.Counts["request of the former build"]++
+			encoded.ViewForm = 0
+		}
 		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
 			connection := &role.connections[index]
 			connection.HasUpdate, connection.HasHeardLeader = connection.IsConnected, connection.HasHeardLeader || update.HasLeader
@@ -148,6 +152,12 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 			receiveUpdate(now, &protocol.Update{IsUnavailable: true})
 		})
 	}
+}
+
+// hasFormerBuild reports whether an agent or a relay has the feed of b72c9077. Its view never gets the confirmed machines,
+// so a relay cannot send them either.
+func (s *simulation) hasFormerBuild(nonce region.Nonce) bool {
+	return s.settings.hasTwoBuilds && nonce&2 != 0
 }
 
 func (s *simulation) sendAfterHandshake(connection *connection, client *process, recipient *host, byteCount int, receive, refused input) {
