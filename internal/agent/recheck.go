@@ -46,7 +46,7 @@ func (c *Core) SetUnchecked(isUnchecked bool) {
 	c.isUnchecked, c.mayAwaitSuspension = isUnchecked, c.mayAwaitSuspension && isUnchecked
 }
 
-// withholdsHeartbeats reports whether a heartbeat could cancel a suspension that an overloaded leader has postponed.
+// withholdsHeartbeats reports whether a heartbeat could cancel a suspension that waits for a stalled leader or for a transfer.
 func (c *Core) withholdsHeartbeats() bool { return c.mayAwaitSuspension && c.IsConfirmed() }
 
 // getAttestedIndex returns the ledger index as of which a heartbeat attests the reported states.

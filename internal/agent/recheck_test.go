@@ -15,7 +15,7 @@ type recheckRunner struct {
 
 func (r recheckRunner) Recheck() <-chan struct{} { return r.checked }
 
-// G7. The machine is still confirmed, as when the leader has postponed its suspension.
+// G7. The machine is still confirmed, as when the leader has stalled.
 func TestHeartbeatAfterALongPauseAwaitsTheRecheck(t *testing.T) {
 	for pause, expected := range map[time.Duration]bool{feed.MachineTimeout - time.Second: true, 2 * feed.MachineTimeout: false} {
 		a, runner := newTestAgent(t), recheckRunner{checked: make(chan struct{})}

@@ -62,8 +62,8 @@ type Log interface {
 	// SetReach takes, at least once a second, the number of machines that this node has heard recently, and within a longer time.
 	// A leader transfers its office to a node whose recentCount exceeds both of its own counts, which mere lateness does not cause.
 	SetReach(recentCount, heardCount int)
-	// GetTransferTime returns when that transfer is due, or 0 unless this node leads and a follower hears more. It is cheap.
-	GetTransferTime() clock.Instant
+	// GetTransfer returns when that transfer is due, or 0 unless this node leads and a follower hears more, and that follower's recentCount. It is cheap.
+	GetTransfer() (transferTime clock.Instant, successorReach int)
 	// GetUpgradeStage returns which members read this build's entries. Only a leader hears them all. It is cheap.
 	GetUpgradeStage() UpgradeStage
 	// SetPrefersOldLeader says whether the application cannot write any entry that members of an earlier build read.

@@ -45,7 +45,8 @@ type leadership struct {
 	// targetReach is the best reach of a follower at targetReachTime. The leader has been below it since.
 	targetReach     int
 	targetReachTime clock.Instant
-	transferTime    clock.Instant // as in GetTransferTime
+	transferTime    clock.Instant // as in GetTransfer
+	successorReach  int           // likewise
 
 	attestations         map[witnessKey]attestation
 	requestedAttestation attestation

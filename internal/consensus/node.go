@@ -73,6 +73,7 @@ type Node struct {
 	overflowTerm        atomic.Uint64
 	needsSnapshot       atomic.Bool
 	transferTime        atomic.Int64
+	successorReach      atomic.Int64
 	upgradeStage        atomic.Uint32
 	queuedSnapshotCount atomic.Int32
 	nextWaitLog         clock.Instant
@@ -159,7 +160,9 @@ func (n *Node) runLoop(ctx context.Context) error {
 			return fmt.Errorf("ledger node stopped because its storage in %s failed: %w", n.config.Directory, err)
 		}
 		senders.send(ctx, output)
-		n.transferTime.Store(int64(n.core.GetTransferTime()))
+		transferTime, successorReach := n.core.GetTransfer()
+		n.successorReach.Store(int64(successorReach))
+		n.transferTime.Store(int64(transferTime))
 		n.upgradeStage.Store(uint32(n.core.GetUpgradeStage()))
 		if output.LogWrite != nil {
 			output.Tasks = append(output.Tasks, output.LogWrite)

@@ -37,8 +37,10 @@ func (n *Node) SetReach(recentCount, heardCount int) {
 	trySend(n.requests, func() { n.core.SetReach(recentCount, heardCount) })
 }
 
-// GetTransferTime implements Log.
-func (n *Node) GetTransferTime() clock.Instant { return clock.Instant(n.transferTime.Load()) }
+// GetTransfer implements Log.
+func (n *Node) GetTransfer() (transferTime clock.Instant, successorReach int) {
+	return clock.Instant(n.transferTime.Load()), int(n.successorReach.Load())
+}
 
 // GetUpgradeStage implements Log.
 func (n *Node) GetUpgradeStage() UpgradeStage { return UpgradeStage(n.upgradeStage.Load()) }

@@ -46,12 +46,12 @@ func (c *Core) SetReach(recentCount, heardCount int) {
 	c.reach, c.heardCount, c.reachDeadline = recentCount, heardCount, c.now.Add(reachTimeout)
 }
 
-// GetTransferTime implements Log.
-func (c *Core) GetTransferTime() clock.Instant {
+// GetTransfer implements Log.
+func (c *Core) GetTransfer() (transferTime clock.Instant, successorReach int) {
 	if c.leadership == nil {
-		return 0
+		return 0, 0
 	}
-	return c.leadership.transferTime
+	return c.leadership.transferTime, c.leadership.successorReach
 }
 
 func (c *Core) getHealth() Health {
@@ -93,11 +93,12 @@ func (c *Core) considerTransfer() {
 	} else {
 		leadership.transferTime = max(leadership.targetReachTime.Add(reachLeadDuration), leadership.startTime.Add(c.getMinLeadershipDuration()))
 	}
+	leadership.successorReach = min(health.Reach, leadership.targetReach)
 	var reason string
 	switch {
 	case successor == 0 || !c.isEstablishedLeader() || leadership.isLeaving:
 		return
-	case leadership.transferTime != 0 && c.now >= leadership.transferTime && c.heardCount < min(health.Reach, leadership.targetReach):
+	case leadership.transferTime != 0 && c.now >= leadership.transferTime && c.heardCount < leadership.successorReach:
 		reason = "the successor reaches more machines"
 	case health.Reach >= own.Reach && own.SyncDuration >= max(stalledSyncDuration, stalledSyncFactor*health.SyncDuration) &&
 		leadership.getFollower(c.id).match.Index < leadership.wideIndex:

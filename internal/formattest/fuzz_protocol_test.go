@@ -104,7 +104,7 @@ func (l *immediateLog) NeedsSnapshot() bool { return false }
 
 func (l *immediateLog) SetReach(_, _ int) {}
 
-func (l *immediateLog) GetTransferTime() clock.Instant { return 0 }
+func (l *immediateLog) GetTransfer() (clock.Instant, int) { return 0, 0 }
 
 func (l *immediateLog) GetUpgradeStage() consensus.UpgradeStage { return consensus.UpgradeComplete }
 

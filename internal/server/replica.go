@@ -185,6 +185,7 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 	if err := r.publisher.Receive(now, subscriber, request); err != nil {
 		return err
 	}
+	r.measureLag(now)
 	for i := range request.Registrations {
 		r.coordinator.ReceiveRegistration(&request.Registrations[i])
 	}
@@ -192,6 +193,12 @@ func (r *Replica) ReceiveRequest(now clock.Instant, subscriber *feed.Subscriber,
 		r.coordinator.ReceiveHeartbeat(now, &request.Heartbeats[i])
 	}
 	return nil
+}
+
+func (r *Replica) measureLag(now clock.Instant) {
+	if r.coordinator.IsLeading() {
+		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
+	}
 }
 
 // advanceFollowerView publishes a follower's entries as often as reads publish the leader's, and returns when that is next due.
@@ -230,9 +237,9 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 		r.config.Log.SetReach(r.publisher.CountReachedMachines(now))
 		r.config.Log.SetPrefersOldLeader(r.coordinator.State().Version() == ledger.Version1)
 	}
+	r.measureLag(now)
 	if r.coordinator.IsLeading() {
-		r.coordinator.SetLag(r.lag.measureLag(now, r.requestDelay))
-		r.coordinator.SetTransferTime(r.config.Log.GetTransferTime())
+		r.coordinator.SetTransfer(r.config.Log.GetTransfer())
 	}
 	r.proposeBatch(now)
 	if state := r.coordinator.State(); state.Index() > 0 && (r.needsSnapshot || r.config.Log.NeedsSnapshot()) {

@@ -30,7 +30,7 @@ func (r *testReplica) Propose(_ region.Term, data []byte)             { r.propos
 func (r *testReplica) RequestRead(id consensus.ReadID)                { r.readID = id }
 func (r *testReplica) SaveSnapshot(region.LedgerIndex, func() []byte) {}
 func (r *testReplica) SetReach(_, _ int)                              {}
-func (r *testReplica) GetTransferTime() clock.Instant                 { return 0 }
+func (r *testReplica) GetTransfer() (clock.Instant, int)              { return 0, 0 }
 func (r *testReplica) GetUpgradeStage() consensus.UpgradeStage        { return r.upgradeStage }
 func (r *testReplica) SetPrefersOldLeader(bool)                       {}
 func (r *testReplica) NeedsSnapshot() bool                            { return false }

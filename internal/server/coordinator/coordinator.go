@@ -114,7 +114,7 @@ func (c *Coordinator) CanProveFreshness(now clock.Instant) bool {
 // SetEntryVersion takes the version of the following batches. The default is ledger.LatestVersion.
 func (c *Coordinator) SetEntryVersion(version ledger.Version) { c.entryVersion = version }
 
-// SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. Suspensions wait that much longer.
+// SetLag takes how far the leader's own stalls or overload may have delayed heartbeats. It must precede those heartbeats.
 func (c *Coordinator) SetLag(lag time.Duration) { c.liveness.setLag(lag) }
 
 // LimitProofTime returns the time that a quorum read of readTime proves. No proof passes the timeout of
@@ -155,7 +155,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	case slices.ContainsFunc(heartbeat.Instances, c.liveness.mayEndRecord):
 		return // only a suspension can withdraw that record until the machine has the plan
 	}
-	c.liveness.noteContact(now, sendTime, heartbeat.Machine, c.isInFlight)
+	c.liveness.noteContact(now, sendTime, heartbeat.Machine)
 }
 
 // needsPresentIDs reports whether a report could make another instance with the same ID ready. A grant's generation rules that out.
@@ -261,8 +261,8 @@ func (c *Coordinator) ProposeBatch(now clock.Instant) *ledger.Batch {
 		c.inbox.fillBatch(&batch, c.state, c.noteApplied)
 		c.liveness.fillBatch(now, &batch)
 		c.planChange.fillBatch(now, &batch, c.state)
-		// Agents would return the grants of a wave that precedes the activation.
-		if batch.PlanActivation == nil && !c.liveness.hasDeferred && c.scheduler != nil {
+		// Agents would return the grants of a wave that precedes the activation. After a full batch, the next one follows at once.
+		if batch.PlanActivation == nil && !isFull(&batch) && c.scheduler != nil {
 			c.scheduler.FillBatch(now, &batch)
 		}
 		c.fillEvidence(now, &batch)
@@ -292,7 +292,7 @@ func (c *Coordinator) GetDeadline() clock.Instant {
 	if !c.IsLeading() || c.isInFlight {
 		return clock.Never
 	}
-	if c.liveness.hasDeferred || c.liveness.transfer.isActive {
+	if c.liveness.transfer.isActive {
 		return c.liveness.getDeadline()
 	}
 	deadline := min(c.liveness.getDeadline(), c.getArmTime(), c.getReviewTime(), c.planChange.getDeadline(), c.getEvidenceDeadline(), c.getHandoverDeadline())

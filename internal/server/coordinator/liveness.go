@@ -20,7 +20,7 @@ const (
 	minSweepInterval = 50 * time.Millisecond
 	// A sweep that no timeout is due for, as for the watermark, waits longer in a large region.
 	pollIntervalPerMachine = 5 * time.Microsecond
-	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension.
+	// maxBatchSuspensions lets the leader read heartbeats between the entries of a mass suspension. It counts demotions too.
 	maxBatchSuspensions = maxBatchStates / statesPerMachine
 )
 
@@ -73,10 +73,7 @@ type liveness struct {
 	lag        time.Duration
 	// drainEnd follows a lag above the timeout. A heartbeat that arrives before it confirms no machine.
 	drainEnd clock.Instant
-	// hasDeferred says that the last sweep left a machine confirmed past its timeout. No wave may rest on it.
-	hasDeferred bool
-	transfer    transferWait
-	overload    overload
+	transfer transferWait
 
 	// A machine is demoted unless its view has reached minViewIndex, which is at least one timeout old.
 	// One that can send and not receive would else hold the watermark back, and collect grants.
@@ -111,19 +108,18 @@ func newLiveness(now clock.Instant, state *ledger.State, timeout time.Duration) 
 
 func (l *liveness) setLag(lag time.Duration) { l.lag, l.peakLag = lag, max(l.peakLag, lag) }
 
+// computeExtension returns how much a lag of the leader extends every timeout. A punctual machine has the time for a short one.
+func computeExtension(lag time.Duration) time.Duration { return max(0, lag-feed.HeartbeatInterval) }
+
 // noteContact takes any heartbeat, however old its view: liveness must not depend on the arrival of deltas.
 // contactTime is too late if the heartbeat was among the first between two processes, whose delay is unknown.
-func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.MachineID, awaitsCommit bool) {
+func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.MachineID) {
 	seen := &l.machines[machine]
 	arrivalGap, aliveTime := now.Sub(max(seen.arrivalTime, seen.since)), seen.getAliveTime()
 	seen.contactTime, seen.arrivalTime = max(seen.contactTime, contactTime), now
 	silence := contactTime.Sub(seen.since)
 	if !l.state.ReadySet().IsConfirmed(machine) {
 		return
-	}
-	isNew := silence > feed.BurstInterval // a relay repeats a heartbeat until it is echoed
-	if isNew && now.Sub(seen.since) > lateHeartbeatGap+l.lag && l.state.GetMachine(machine).Status == ledger.StatusHeard {
-		l.overload.noteLateHeartbeat(now, l.state.Plan().GetRelayGroup(machine), len(l.machines))
 	}
 	if max(silence, arrivalGap) > l.timeout {
 		if !l.isDraining(seen) {
@@ -132,8 +128,8 @@ func (l *liveness) noteContact(now, contactTime clock.Instant, machine region.Ma
 		seen.silenceEnd = now
 		seen.silenceIndex = l.state.Index()
 	}
-	// A slow commit delays the suspension that is due. A late heartbeat, which may be older than it seems, must not cancel it.
-	if !awaitsCommit || silence <= l.timeout+l.peakLag+l.overload.getPostponement(now, seen.since) {
+	// A late heartbeat may be older than it seems. If it canceled the suspension that is due, all proofs would wait for the drain.
+	if silence <= l.timeout+computeExtension(l.peakLag) || l.transfer.isActive {
 		seen.since = max(seen.since, contactTime)
 	}
 }
@@ -253,13 +249,13 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 		}
 		l.lastSweep = now
 		l.nextSweep = max(l.sweepMachines(now, batch), now.Add(minSweepInterval))
-		if len(batch.Suspensions) == maxBatchSuspensions {
+		if isFull(batch) {
 			l.nextSweep = now
 		}
 	}
 	l.confirmations.drain(func(confirmation *ledger.Confirmation) int {
 		seen := &l.machines[confirmation.Machine]
-		if now.Sub(seen.contactTime) < l.timeout && seen.arrivalTime >= l.drainEnd && l.state.AcceptsConfirmation(*confirmation) {
+		if now.Sub(seen.contactTime) < l.timeout && seen.arrivalTime >= l.drainEnd && !l.isDraining(seen) && l.state.AcceptsConfirmation(*confirmation) {
 			batch.Confirmations, seen.isConfirming = append(batch.Confirmations, *confirmation), true
 			proofLimit := l.getProofLimit(confirmation.Machine)
 			l.expiryTime, l.nextSweep = min(l.expiryTime, proofLimit), min(l.nextSweep, max(proofLimit, l.getPollTime()))
@@ -271,11 +267,16 @@ func (l *liveness) fillBatch(now clock.Instant, batch *ledger.Batch) {
 	})
 }
 
+// isFull reports whether a sweep may have left machines for the next batch.
+func isFull(batch *ledger.Batch) bool {
+	return len(batch.Suspensions)+len(batch.Demotions) == maxBatchSuspensions
+}
+
 // sweepMachines adds the expired timeouts to batch, and the watermark if that admits a rebooted
 // machine. It returns when the next sweep is needed.
 func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.Instant {
 	next := now.Add(l.timeout)
-	l.expiryTime, l.hasDeferred = next, false
+	l.expiryTime = next
 	allHeardIndex, oldestWaitingBoot := l.state.Index(), region.LedgerIndex(0)
 	for i := range l.machines {
 		id, seen := region.MachineID(i), &l.machines[i]
@@ -289,19 +290,10 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			l.expiryTime, next = min(l.expiryTime, proofLimit), min(next, proofLimit)
 		}
 		switch {
-		case machine.Status.IsConfirmed() && now >= expiryTime.Add(l.lag+l.overload.getPostponement(now, seen.since)) && len(batch.Suspensions) < maxBatchSuspensions:
+		case machine.Status.IsConfirmed() && now >= expiryTime.Add(computeExtension(l.lag)) && !isFull(batch):
 			batch.Suspensions = append(batch.Suspensions, id)
 		case machine.Status.IsConfirmed():
-			l.hasDeferred = l.hasDeferred || now >= expiryTime
-			heardIndex := seen.heardIndex
-			if heardIndex < l.minViewIndex && now < expiryTime {
-				// Its last heartbeat is later than agedIndex. Only its time shows that, so no gate may count the machine.
-				heardIndex, seen.isDemoting = max(heardIndex, l.agedIndex), machine.Status == ledger.StatusHeard
-			}
-			allHeardIndex = min(allHeardIndex, heardIndex)
-			if seen.isDemoting {
-				batch.Demotions = append(batch.Demotions, id)
-			}
+			allHeardIndex = min(allHeardIndex, l.reviewHearing(id, now >= expiryTime, batch))
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
 			}
@@ -319,6 +311,22 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		batch.Watermark = allHeardIndex
 	}
 	return min(next, l.getPollTime())
+}
+
+// reviewHearing demotes a confirmed machine that is past its timeout, or whose view lags, so that only the grants which
+// would rest on it wait. It returns the index after which the machine counts as heard for the watermark.
+func (l *liveness) reviewHearing(id region.MachineID, hasExpired bool, batch *ledger.Batch) region.LedgerIndex {
+	seen := &l.machines[id]
+	if !hasExpired && seen.heardIndex >= l.minViewIndex || isFull(batch) {
+		return seen.heardIndex
+	}
+	if l.state.GetMachine(id).Status == ledger.StatusHeard {
+		batch.Demotions, seen.isDemoting = append(batch.Demotions, id), true
+	}
+	if hasExpired {
+		return seen.heardIndex
+	}
+	return max(seen.heardIndex, l.agedIndex) // only the time of its last heartbeat shows that
 }
 
 func (l *liveness) getPollTime() clock.Instant {

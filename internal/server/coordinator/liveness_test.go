@@ -12,7 +12,7 @@ import (
 )
 
 // P1, P5
-func TestMassSuspensionIsDividedAndEndsWhenHeartbeatsResume(t *testing.T) {
+func TestMassSuspensionIsDividedAndLimitsProofsUntilItsLastEntry(t *testing.T) {
 	var body strings.Builder
 	var machines []region.MachineID
 	body.WriteString("domains: [{name: d, budget_watts: 9}]\nservices: [{name: a, machines: [m0]}]\nmachines:\n")
@@ -36,27 +36,13 @@ func TestMassSuspensionIsDividedAndEndsWhenHeartbeatsResume(t *testing.T) {
 	if actual := l.LimitProofTime(l.now); actual != expiryTime {
 		t.Errorf("LimitProofTime(%d) = %d, expected %d", l.now, actual, expiryTime)
 	}
+	last := machines[len(machines)-1]
+	l.advanceTime(200 * time.Millisecond)
+	l.expectStatus(last, ledger.StatusSuspended)
+	l.expectCurrentProof()
 	l.advanceTime(time.Second, machines...)
-	if last := l.state.GetMachine(machines[len(machines)-1]); last.SuspensionIndex > last.Registration || l.LimitProofTime(l.now) != l.now {
-		t.Errorf("last machine = %+v and LimitProofTime(%d) = %d, expected no suspension and no limit", last, l.now, l.LimitProofTime(l.now))
-	}
+	l.expectStatus(last, ledger.StatusHeard)
 	l.expectStatus(m1, ledger.StatusHeard)
-}
-
-// P1
-func TestNoWaveRestsOnAMachineWhoseSuspensionIsDeferred(t *testing.T) {
-	l := newTestLeader(t)
-	l.SetLag(10 * time.Second)
-	l.advanceTime(5*time.Second, m2)
-	returned := l.buildHeartbeat(m2)
-	returned.Sequence, returned.Instances = 1, []region.InstanceState{{Grant: region.Grant{Instance: 1, Generation: 1}, Phase: region.PhaseReturned}}
-	l.ReceiveHeartbeat(l.now, returned)
-	for _, expected := range []region.Phase{region.PhaseIdle, region.PhaseStarting} {
-		l.advanceTime(5*time.Second, m2)
-		if l.state.GetInstance(1).Phase != expected {
-			t.Fatalf("phase at %v = %v, expected %v", l.now.Sub(0), l.state.GetInstance(1).Phase, expected)
-		}
-	}
 }
 
 // P5

@@ -9,16 +9,20 @@ import (
 // is healthy. The leader proposes nothing meanwhile, so that the wait replaces the slow commit that P5's bounds allow for, and never
 // adds to it (journal/heartbeat-paths.md).
 type transferWait struct {
-	transferTime clock.Instant // as in SetTransferTime
-	isActive     bool
-	deadline     clock.Instant // of the active wait
+	// These are as in SetTransfer.
+	transferTime   clock.Instant
+	successorReach int
+
+	isActive bool
+	deadline clock.Instant // of the active wait
 	// earliestTime follows a wait that reached its deadline, so that an overloaded region keeps getting grants.
 	earliestTime clock.Instant
 }
 
-// SetTransferTime takes when this leader will transfer its office if a follower keeps hearing more machines, or 0 if none does.
-func (c *Coordinator) SetTransferTime(transferTime clock.Instant) {
-	c.liveness.transfer.transferTime = transferTime
+// SetTransfer takes when this leader will transfer its office if a follower keeps hearing more machines, or 0 if none does,
+// and how many that follower hears.
+func (c *Coordinator) SetTransfer(transferTime clock.Instant, successorReach int) {
+	c.liveness.transfer.transferTime, c.liveness.transfer.successorReach = transferTime, successorReach
 }
 
 // updateTransferWait precedes each sweep.
@@ -31,24 +35,28 @@ func (l *liveness) updateTransferWait(now clock.Instant) {
 		wait.isActive, wait.earliestTime = false, now.Add(absenceTimeout)
 	default:
 		l.renewExpiryTime(now)
-		suspensionTime := l.getSuspensionTime(now)
+		suspensionTime, heardCount := l.surveyTimeouts(now)
 		if !wait.isActive {
 			wait.deadline = suspensionTime.Add(l.timeout)
 		}
-		wait.isActive = suspensionTime <= now && max(now, wait.transferTime) < wait.deadline
+		// Late agents make the nodes' recent counts differ at random. The leader has then heard all of them within the timeout.
+		wait.isActive = suspensionTime <= now && heardCount < wait.successorReach && max(now, wait.transferTime) < wait.deadline
 		if wait.isActive {
 			l.nextSweep = now.Add(minSweepInterval)
 		}
 	}
 }
 
-// getSuspensionTime returns when the first timeout of a confirmed machine ends.
-func (l *liveness) getSuspensionTime(now clock.Instant) clock.Instant {
+// surveyTimeouts returns when the first timeout of a confirmed machine ends, and the number of machines that were heard within the timeout.
+func (l *liveness) surveyTimeouts(now clock.Instant) (suspensionTime clock.Instant, heardCount int) {
 	since := now
 	for id := range l.machines {
 		if l.state.GetMachine(region.MachineID(id)).Status.IsConfirmed() {
 			since = min(since, l.machines[id].since)
 		}
+		if now.Sub(l.machines[id].sendTime) < l.timeout {
+			heardCount++
+		}
 	}
-	return since.Add(l.timeout)
+	return since.Add(l.timeout), heardCount
 }

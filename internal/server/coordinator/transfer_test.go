@@ -13,7 +13,7 @@ func TestSuspensionWaitsForATransferAtMostOneTimeout(t *testing.T) {
 	for transferDelay, expectedWait := range map[time.Duration]time.Duration{time.Second: DefaultMachineTimeout, DefaultMachineTimeout: 0} {
 		l := newTestLeader(t)
 		expiryTime := l.now.Add(DefaultMachineTimeout)
-		l.SetTransferTime(expiryTime.Add(transferDelay))
+		l.SetTransfer(expiryTime.Add(transferDelay), 2)
 		l.advanceTime(DefaultMachineTimeout+expectedWait-step, m2)
 		l.expectStatus(m1, ledger.StatusHeard)
 		if actual := l.LimitProofTime(l.now); actual > expiryTime {
@@ -27,14 +27,14 @@ func TestSuspensionWaitsForATransferAtMostOneTimeout(t *testing.T) {
 // P5: the commit of such a batch could delay the suspension further.
 func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
 	l := newTestLeader(t)
-	l.SetTransferTime(l.now.Add(DefaultMachineTimeout + time.Second))
+	l.SetTransfer(l.now.Add(DefaultMachineTimeout+time.Second), 2)
 	l.advanceTime(DefaultMachineTimeout, m2)
 	index := l.state.Index()
 	l.bootMachine(m2, "second")
 	if l.state.Index() != index {
 		t.Errorf("ledger index during the wait = %d, expected %d", l.state.Index(), index)
 	}
-	l.SetTransferTime(0)
+	l.SetTransfer(0, 0)
 	l.advanceTime(100*time.Millisecond, m2)
 	l.expectStatus(m1, ledger.StatusSuspended)
 	if actual := l.state.GetMachine(m2).BootID; actual != "second" {
@@ -44,8 +44,16 @@ func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
 
 func TestWaitWithoutATransferIsNotRepeatedAtOnce(t *testing.T) {
 	l := newTestLeader(t)
-	l.SetTransferTime(l.now)
+	l.SetTransfer(l.now, 2)
 	l.advanceTime(2*DefaultMachineTimeout, m2)
 	l.advanceTime(DefaultMachineTimeout)
 	l.expectStatus(m2, ledger.StatusSuspended)
+}
+
+// The follower's recent count is ahead only because agents are late, and m1 hangs.
+func TestSuspensionDoesNotWaitForAFollowerThatHearsNoFurtherMachine(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetTransfer(l.now.Add(DefaultMachineTimeout+time.Second), 1)
+	l.advanceTime(DefaultMachineTimeout, m2)
+	l.expectStatus(m1, ledger.StatusSuspended)
 }

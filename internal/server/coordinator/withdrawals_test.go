@@ -73,12 +73,12 @@ func TestBufferedHeartbeatsOfSeveralAgesRenewNoProof(t *testing.T) {
 		l := newTestLeader(t)
 		pauseTime := l.now
 		l.now = l.now.Add(pause)
+		l.SetLag(pause)
 		for _, age := range ages {
 			buffered := l.buildHeartbeat(m1)
 			buffered.Age = age
 			l.ReceiveHeartbeat(l.now, buffered)
 		}
-		l.SetLag(pause)
 		l.advanceTime(3*time.Second, m2)
 		if actual := l.LimitProofTime(l.now).Sub(pauseTime); actual > DefaultMachineTimeout {
 			t.Errorf("ages %v: the proof is of %v after the pause began, expected at most %v", ages, actual, DefaultMachineTimeout)
@@ -91,6 +91,7 @@ func TestDelayedHeartbeatAfterAPauseRenewsNoProof(t *testing.T) {
 	l := newTestLeader(t)
 	pauseTime, buffered := l.now, l.buildHeartbeat(m1)
 	l.now = l.now.Add(10 * time.Second)
+	l.SetLag(10 * time.Second)
 	l.ReceiveHeartbeat(l.now, buffered)
 	l.QueueControl(ledger.Control{Action: ledger.ActionPause})
 	l.advanceTime(2*time.Second, m2)
