@@ -169,6 +169,12 @@ func (c *Core) SetUpstreams(now clock.Instant, topology feed.Topology, epoch reg
 	}
 }
 
+// SetDialTime follows the sending of a request, and returns when the next is due.
+func (c *Core) SetDialTime(dialTime clock.Instant) (deadline clock.Instant) {
+	c.subscription.SetDialTime(dialTime)
+	return c.subscription.GetDeadline()
+}
+
 // FollowService adds a service that a client has asked for to the view.
 func (c *Core) FollowService(service region.ServiceID) {
 	if c.view.Follow(service) {

@@ -326,6 +326,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		}
 		if output.Request != nil {
 			client.Send(ctx, output.Route, output.Request)
+			output.Deadline = min(output.Deadline, core.SetDialTime(client.GetDialTime()))
 		}
 		p.alarm.SetDeadline(now, output.Deadline)
 		hasStates := p.hasStates

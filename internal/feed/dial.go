@@ -10,7 +10,7 @@ import (
 // ComputeDialDelay returns the delay of an agent's DialPolicy. It keeps the handshakes of a large region from
 // sustaining the overload that caused them (journal/full-size-drill.md).
 func ComputeDialDelay(machineCount int) time.Duration {
-	return min(time.Duration(machineCount)*bootDelayPerMachine, MaxDelay).Truncate(time.Second) // a postponed dial waits for a whole heartbeat
+	return min(time.Duration(machineCount)*bootDelayPerMachine, MaxDelay)
 }
 
 // Connection is what a driver knows of its connections to one upstream.
@@ -29,6 +29,7 @@ type DialPolicy struct {
 	random         *rand.Rand
 	dials          []dial // by upstream
 	hasHeardLeader bool
+	dialTime       clock.Instant
 }
 
 type dial struct {
@@ -41,9 +42,12 @@ type dial struct {
 // NewDialPolicy returns a policy that postpones nothing if delay is 0.
 func NewDialPolicy(topology Topology, delay time.Duration, seed uint64) *DialPolicy {
 	return &DialPolicy{
-		delay: delay, relayCount: topology.RelayCount, random: rand.New(rand.NewPCG(seed, 0)), dials: make([]dial, topology.RelayCount+topology.NodeCount),
+		delay: delay, dialTime: clock.Never, relayCount: topology.RelayCount, random: rand.New(rand.NewPCG(seed, 0)), dials: make([]dial, topology.RelayCount+topology.NodeCount),
 	}
 }
+
+// GetDialTime returns the end of the first delay that the last route has met, or clock.Never. Pass it to Subscription.SetDialTime.
+func (p *DialPolicy) GetDialTime() clock.Instant { return p.dialTime }
 
 // ChooseRecipients returns the part of route.Send that gets the request now. Call it for every route.
 func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnection func(UpstreamIndex) Connection) (recipients UpstreamSet) {
@@ -51,6 +55,7 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 		p.hasHeardLeader = p.hasHeardLeader || route.IsPastBoot || getConnection(index).HasHeardLeader
 	}
 	isAttemptPending, hasSlowRelay := false, false
+	p.dialTime = clock.Never
 	for index := range UpstreamIndex(len(p.dials)) {
 		current := &p.dials[index]
 		current.isInUse = current.isInUse && route.Keep.Contains(index)
@@ -67,11 +72,14 @@ func (p *DialPolicy) ChooseRecipients(now clock.Instant, route Route, getConnect
 		case isRelay && isAttemptPending:
 			delay = p.delay
 		case isRelay: // a better candidate may be about to listen
-			delay = (p.delay * time.Duration(index) / 5).Truncate(time.Second)
+			delay = p.delay * time.Duration(index) / 5
 		case !isRelay && route.IsFallback && hasSlowRelay && (!p.hasHeardLeader || route.WasSlow):
 			delay = 2 * p.delay
 		}
-		if !connection.IsConnected && (now.Sub(current.useTime) < delay || now < current.redialTime) {
+		if dialTime := current.useTime.Add(delay); !connection.IsConnected && now < max(dialTime, current.redialTime) {
+			if now < dialTime {
+				p.dialTime = min(p.dialTime, dialTime)
+			}
 			hasSlowRelay = hasSlowRelay || isRelay
 			continue
 		}

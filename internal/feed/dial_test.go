@@ -84,3 +84,22 @@ func TestOverloadPostponesTheFallback(t *testing.T) {
 		}
 	}
 }
+
+// At boot the best relay has accepted the connection, and does not reply.
+func TestDialDelayGrowsWithEveryMachine(t *testing.T) {
+	for _, machineCount := range []int{100, 1200, 3900, 4000} {
+		n, delay := newTestNetwork(t), ComputeDialDelay(machineCount)
+		n.Subscription = NewSubscription(n.now, n.config)
+		policy := NewDialPolicy(n.config.Topology, delay, 1)
+		var recipients UpstreamSet
+		for !recipients.Contains(1) {
+			n.now = n.GetDeadline()
+			_, route := n.BuildRequest(n.now)
+			recipients = policy.ChooseRecipients(n.now, route, func(index UpstreamIndex) Connection { return Connection{IsConnected: index == 0} })
+			n.SetDialTime(policy.GetDialTime())
+		}
+		if actual, expected := n.now.Sub(n.selector.getSearchTime()), time.Duration(machineCount)*bootDelayPerMachine; actual != expected {
+			t.Errorf("with %d machines the second relay is dialed %v after the search began, expected %v", machineCount, actual, expected)
+		}
+	}
+}

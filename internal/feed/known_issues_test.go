@@ -20,6 +20,7 @@ func TestKnownFallbackBesideAFullLinkComesAfterTheMachineTimeout(t *testing.T) {
 			n.now = max(n.now, n.GetDeadline())
 			_, route := n.BuildRequest(n.now)
 			recipients |= policy.ChooseRecipients(n.now, route, getConnection)
+			n.SetDialTime(policy.GetDialTime())
 		}
 		return recipients.Contains(leaderIndex)
 	}

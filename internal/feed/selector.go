@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -85,12 +87,14 @@ type selector struct {
 	upgradeTime               clock.Instant
 	isSearching               bool
 	fallbackTime, recheckTime clock.Instant
+	dialTime                  clock.Instant // as in Subscription.SetDialTime
+	tried                     UpstreamIndex // by the latest probe of a starved agent's search
 }
 
 func newSelector(now clock.Instant, topology Topology, machineCount int, random *rand.Rand) selector {
 	s := selector{
 		Topology: topology, machineCount: machineCount, random: random,
-		leaderTime: now, unansweredSince: clock.Never, relayReplyTime: now.Add(-silenceTimeout),
+		leaderTime: now, unansweredSince: clock.Never, dialTime: clock.Never, relayReplyTime: now.Add(-silenceTimeout),
 	}
 	if topology.RelayCount == 0 {
 		s.current, s.wasDirect = noUpstream, true
@@ -180,14 +184,16 @@ func (s *selector) getFailureTime() clock.Instant {
 
 // getDeadline returns when the route widens, so that a probe is due ahead of the next heartbeat.
 func (s *selector) getDeadline(lastProbeTime clock.Instant) clock.Instant {
-	switch {
-	case !s.isSearching:
+	if !s.isSearching {
 		return s.getSearchTime()
-	case s.fallbackTime > lastProbeTime:
-		return s.fallbackTime
-	default:
-		return clock.Never
 	}
+	deadline := clock.Never
+	for _, wideningTime := range []clock.Instant{s.fallbackTime, s.dialTime} {
+		if wideningTime > lastProbeTime {
+			deadline = min(deadline, wideningTime)
+		}
+	}
+	return deadline
 }
 
 // chooseRoute returns the route of a request, which is a probe if it asks for a reply.
@@ -202,7 +208,7 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 		s.slownessEnd = now.Add(MaxDelay)
 	}
 	if now >= s.getSearchTime() {
-		return s.chooseSearchRoute(now)
+		return s.chooseSearchRoute(now, isProbe)
 	}
 	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
 	var standby UpstreamSet
@@ -222,13 +228,13 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 	return route
 }
 
-func (s *selector) chooseSearchRoute(now clock.Instant) Route {
+func (s *selector) chooseSearchRoute(now clock.Instant, isProbe bool) Route {
 	if !s.isSearching {
 		delayLimit := HeartbeatInterval / 2
 		if !s.hasHeardLeader {
 			delayLimit += bootDelayPerMachine * time.Duration(s.machineCount)
 		}
-		s.isSearching, s.recheckTime = true, s.drawRecheckTime(now)
+		s.isSearching, s.recheckTime, s.tried = true, s.drawRecheckTime(now), s.current
 		// The other relays get time to answer first.
 		s.fallbackTime = now.Add(HeartbeatInterval/2 + s.drawDelay(delayLimit))
 	}
@@ -241,7 +247,20 @@ func (s *selector) chooseSearchRoute(now clock.Instant) Route {
 		searched = listUpstreamsBelow(s.RelayCount + s.NodeCount)
 	}
 	return Route{
-		Send: searched, Keep: searched, IsFallback: hasNoRelay && !needsNodes,
+		Send: s.limitSearch(searched, isProbe && now < s.dialTime), Keep: searched, IsFallback: hasNoRelay && !needsNodes,
 		DialsInTurn: s.isOverloaded(), WasSlow: now < s.slownessEnd, IsPastBoot: s.hasHeardLeader,
 	}
+}
+
+// limitSearch leaves a starved agent its upstream and one other, the next one if triesNext. Its own lateness probably explains
+// the silence, and every further dial and delta would add to that. Once the stream has ended, it asks all.
+func (s *selector) limitSearch(searched UpstreamSet, triesNext bool) UpstreamSet {
+	if s.surveysNodes || s.current == noUpstream || s.timerLateness.Peak() <= BurstInterval {
+		return searched
+	}
+	if others := searched &^ (1 << s.current); triesNext && others != 0 {
+		later := others &^ listUpstreamsBelow(int(s.tried)+1)
+		s.tried = UpstreamIndex(bits.TrailingZeros32(uint32(cmp.Or(later, others))))
+	}
+	return searched & (1<<s.current | 1<<max(s.tried, 0))
 }

@@ -232,6 +232,9 @@ func (s *Subscription) GetDeliveryAge(now clock.Instant) (age time.Duration, has
 	return now.Sub(max(s.selector.leaderTime, s.deliveredTime)), s.selector.hasHeardLeader
 }
 
+// SetDialTime makes a probe due when a postponed dial may begin, which would else wait for the next heartbeat.
+func (s *Subscription) SetDialTime(dialTime clock.Instant) { s.selector.dialTime = dialTime }
+
 // MarkDirty makes a request due without waiting for the next heartbeat.
 func (s *Subscription) MarkDirty() { s.isDirty = true }
 

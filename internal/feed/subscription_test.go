@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/bits"
 	"testing"
 	"time"
 
@@ -150,16 +151,32 @@ func TestLateAgentDialsNoOtherRelayWhileSlowRepliesArrive(t *testing.T) {
 
 // P5
 func TestLateAgentLeavesAFailedRelayBeforeItIsSuspended(t *testing.T) {
-	for _, prepare := range makeLate {
+	for cause, expectedContacts := range map[string]UpstreamSet{"timer": 0b11, "round trip": allRelays} {
 		for _, failure := range []struct{ silent, stale UpstreamSet }{{silent: 0b1}, {stale: 0b1}} {
 			// It must not return to the failed relay either.
 			for _, duration := range []time.Duration{maxRelaySilence, 2 * MachineTimeout} {
 				n := newTestNetwork(t)
-				prepare(n)
+				makeLate[cause](n)
 				n.silent, n.stale = failure.silent, failure.stale
-				n.expectUpstream(duration, 1, allRelays)
+				n.expectUpstream(duration, 1, expectedContacts)
 			}
 		}
+	}
+}
+
+func TestStarvedAgentAsksOneOtherUpstreamAtATime(t *testing.T) {
+	n := newTestNetwork(t)
+	var contacts UpstreamSet
+	for end := n.now.Add(2 * MachineTimeout); n.now < end; {
+		makeLate["timer"](n)
+		n.now = n.GetDeadline()
+		_, route := n.BuildRequest(n.now)
+		if contacts |= route.Send; !route.Send.Contains(0) || bits.OnesCount32(uint32(route.Send)) > 2 {
+			t.Errorf("recipients at %v = %04b, expected its relay and at most one other", n.now.Sub(0), route.Send)
+		}
+	}
+	if contacts != 0b1111 {
+		t.Errorf("contacts = %04b, expected 1111", contacts)
 	}
 }
 

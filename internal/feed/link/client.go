@@ -74,6 +74,9 @@ func (c *Client) Send(ctx context.Context, route feed.Route, request *protocol.R
 	}
 }
 
+// GetDialTime is that of the client's feed.DialPolicy.
+func (c *Client) GetDialTime() clock.Instant { return c.dials.GetDialTime() }
+
 // KeepIdleConnections ends all streams, and dials the upstreams without a connection, each at most once in feed.MaxDelay. A relay
 // candidate then takes over without a handshake, for which a full link may need seconds.
 func (c *Client) KeepIdleConnections(ctx context.Context) {

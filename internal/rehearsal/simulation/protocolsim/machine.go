@@ -221,6 +221,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 		m.process.addEffect(func() { s.launchProcess(m, grant) })
 	}
 	s.sendRequest(m.process, m.agentRole, output.Route, output.Request)
+	output.Deadline = min(output.Deadline, m.core.SetDialTime(m.agentRole.dials.GetDialTime()))
 	if m.relay == nil {
 		return output.Deadline
 	}

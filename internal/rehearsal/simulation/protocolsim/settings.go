@@ -46,7 +46,7 @@ func drawSettings(random randomSource) settings {
 		snapshotEntryCount:      4 << random.IntN(7),
 		hasDirectStreams:        random.drawChance(0.15),
 		restartsAfterPlanChange: random.drawChance(0.4),
-		dialDelay:               feed.ComputeDialDelay(drawOne(random, 0, 0, 4_000, 40_000)),
+		dialDelay:               feed.ComputeDialDelay(drawOne(random, 10, 1_000, 4_000, 40_000)),
 		faultPhase:              20*time.Second + random.drawDuration(40*time.Second),
 		meanFaultGap:            drawOne(random, time.Second, 3*time.Second, 8*time.Second),
 		aimRate:                 drawOne(random, 0, 0.03, 0.15),
