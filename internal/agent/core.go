@@ -78,6 +78,7 @@ type localGrant struct {
 	stoppedGeneration   region.Generation // the newest whose stop has been output
 	preemptedGeneration region.Generation // the newest whose preemption has been output
 	departureTime       clock.Instant     // see ListDepartedGrants; 0 if none is due
+	suspensionTime      clock.Instant     // see awaitsSuspendedMachines; 0 until the newest grant has waited
 	exits               ledger.ExitClassifier
 }
 
@@ -253,7 +254,7 @@ func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignme
 	}
 	for _, grant := range assignment.Grants {
 		if local := c.grants[grant.Instance]; c.isOwn(grant) && grant.Generation > local.receivedGeneration {
-			local.receivedGeneration = grant.Generation
+			local.receivedGeneration, local.suspensionTime = grant.Generation, 0
 			c.grants[grant.Instance] = local
 			c.recordGrantEvent(now, grant, history.Event{Kind: history.GrantReceived, LedgerIndex: c.view.Index()})
 		}
@@ -331,7 +332,7 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 }
 
 // takeLaunches returns the grants that a fresh view shows open for this registration, with their
-// hard dependencies still ready (P1). It returns to the ledger those whose dependencies are not.
+// hard dependencies still ready (P1). It returns to the ledger those whose dependencies are lost.
 func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 	if _, isFresh := c.view.GetAge(now); !isFresh || c.registration == 0 || !c.IsConfirmed() {
 		return nil
@@ -348,7 +349,7 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 			c.grants[grant.Instance] = local
 			c.handleCaller(grant)
 			launches = append(launches, grant)
-		case !c.isOfActivePlan(grant) || c.holdsDependencies(grant.Instance):
+		case !c.isOfActivePlan(grant) || c.holdsDependencies(grant.Instance) && !c.awaitsSuspendedMachines(now, grant.Instance):
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		}
 	}
