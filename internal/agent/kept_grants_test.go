@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 )
 
@@ -60,5 +61,37 @@ func TestKeptGrantIsReturnedWithoutItsRecordOrUnderAnOrder(t *testing.T) {
 			a.expectLaunches(update)
 			a.expectPhase(region.PhaseReturned)
 		})
+	}
+}
+
+// P1, P3
+func TestReviewOfABlockedLaunch(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeUpdate                   func(*protocol.Update)
+		waitDuration                   time.Duration
+		expectsProceeding, expectsWait bool
+	}{
+		"fresh view":              {func(*protocol.Update) {}, 0, true, false},
+		"stale view":              {func(u *protocol.Update) { u.HasProof = false }, 0, false, true},
+		"stale view for too long": {func(u *protocol.Update) { u.HasProof = false }, keptGrantTimeout, false, false},
+		"suspended dependency":    {func(u *protocol.Update) { u.Delta.Machines = &readyset.MachineDelta{IsWhole: true} }, 0, false, true},
+		"own suspension":          {func(u *protocol.Update) { u.Assignments[0].IsConfirmed = false }, 0, false, true},
+		"withdrawal":              {func(u *protocol.Update) { u.Delta.Words[0] = 0 }, 0, false, false},
+		"stop":                    {func(u *protocol.Update) { u.Assignments[0].Stops = u.Assignments[0].Grants }, 0, false, false},
+		"preemption":              {func(u *protocol.Update) { u.Assignments[0].Preemptions = u.Assignments[0].Grants }, 0, false, false},
+		"hold":                    {func(u *protocol.Update) { u.Assignments[0].Held = []region.InstanceID{app} }, 0, false, false},
+		"handover":                {func(u *protocol.Update) { u.Assignments[0].Owner = ledger.OwnerScheduler }, 0, false, false},
+		"plan change":             {func(u *protocol.Update) { u.Plans.FirstGeneration = 2 }, 0, false, false},
+		"fence":                   {func(u *protocol.Update) { u.Assignments[0].Nonce, u.Assignments[0].IsFenced = 0, true }, 0, false, false},
+	} {
+		a := newTestAgent(t)
+		grant := a.expectLaunches(a.buildUpdate(1), 1).Launches[0]
+		a.now = a.now.Add(2 * readyset.MaxAge)
+		update := a.buildUpdate(1)
+		test.changeUpdate(update)
+		a.expectLaunches(update)
+		if mayProceed, mayWait := a.ReviewBlockedLaunch(a.now, a.now.Add(-test.waitDuration), grant); mayProceed != test.expectsProceeding || mayWait != test.expectsWait {
+			t.Errorf("%s: ReviewBlockedLaunch = %t, %t; expected %t, %t", name, mayProceed, mayWait, test.expectsProceeding, test.expectsWait)
+		}
 	}
 }

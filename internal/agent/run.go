@@ -192,7 +192,7 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 	config.Identity, config.Machine, config.MachineName, config.Address = p.identity, p.machine, machine.Name, machine.Address
 	config.Specs, config.BaseGeneration = p.replacements.addSpecs(p.buildSpecs(files)), files.Plan.BaseGeneration
 	config.Report, config.IsLaunchBlocked, config.RecordStart = p.queueState, p.isLaunchBlocked, p.recordStart
-	config.IsGateOpen, config.GetStopStatus = p.gate.isOpen.Load, p.getStopStatus
+	config.IsGateOpen, config.GetStopStatus, config.AwaitLaunch = p.gate.isOpen.Load, p.getStopStatus, p.awaitLaunch
 	return config
 }
 

@@ -1,6 +1,9 @@
 package supervisor
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 var errLaunchBlocked = errors.New("no fresh view shows the hard dependencies ready")
 
@@ -10,6 +13,20 @@ func (a *attempt) checkPreconditions() error {
 		return errLaunchBlocked
 	}
 	return nil
+}
+
+// awaitPreconditions is checkPreconditions with one more try after Config.AwaitLaunch.
+func (a *attempt) awaitPreconditions(ctx context.Context) error {
+	err, awaitLaunch := a.checkPreconditions(), a.supervisor.config.AwaitLaunch
+	if err == nil || awaitLaunch == nil {
+		return err
+	}
+	a.noteLaunchWait("a fresh view that shows the hard dependencies ready")
+	if !awaitLaunch(ctx, a.grant) || ctx.Err() != nil {
+		return err
+	}
+	a.startTimers()
+	return a.checkPreconditions()
 }
 
 func (a *attempt) recordStart() {

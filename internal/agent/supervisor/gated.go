@@ -184,7 +184,7 @@ func (a *attempt) releaseCaller(ctx context.Context) (err error) {
 	}
 	err = a.saveIntent(ctx)
 	if err == nil {
-		err = a.checkPreconditions()
+		err = a.awaitPreconditions(ctx)
 	}
 	if err == nil {
 		a.recordStart()

@@ -92,7 +92,7 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		return a.releaseCaller(ctx)
 	}
 	if a.isExternal() && len(a.spec.Command) == 0 {
-		if err := errors.Join(a.saveIntent(ctx), a.checkPreconditions()); err != nil {
+		if err := errors.Join(a.saveIntent(ctx), a.awaitPreconditions(ctx)); err != nil {
 			return err
 		}
 		a.recordStart()
@@ -125,7 +125,7 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		mainCommand.environment = append(mainCommand.environment, notifyTokenVariable+"="+senders.Token)
 	}
 	mainCommand.settingsDigest = a.spec.computeDigest(a.spec.Probe.Port)
-	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: a.checkPreconditions, afterCheck: a.recordStart}
+	mainCommand.launchHooks = launchHooks{notePath: notePath, checkPreconditions: func() error { return a.awaitPreconditions(ctx) }, afterCheck: a.recordStart}
 	mainCommand.beforeExec = func(ctx context.Context, pid int) error {
 		stat, err := readStat(pid)
 		if err != nil {

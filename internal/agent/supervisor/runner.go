@@ -2,6 +2,7 @@
 package supervisor
 
 import (
+	"context"
 	"log/slog"
 	"net/netip"
 
@@ -49,6 +50,8 @@ type Config struct {
 	// for the disk. If it is set and returns true, the grant is returned. It is called again if the
 	// execve has not begun within permitDuration, and never once it has.
 	IsLaunchBlocked func(region.Grant) bool
+	// AwaitLaunch, if set, comes before that return. It blocks for a bounded time, and reports whether to call IsLaunchBlocked again.
+	AwaitLaunch func(context.Context, region.Grant) bool
 	// IsGateOpen, if set, reports whether the normal scheduler may have restarted an external instance.
 	IsGateOpen func() bool
 	// GetStopStatus, if set, is called before an external instance's stop_command is repeated.

@@ -1,8 +1,11 @@
 package protocolsim
 
 import (
+	"cmp"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/feed"
 )
 
 // launchProcess models the supervisor: it records its intent, and checks the gate again if that took long.
@@ -25,15 +28,27 @@ func (s *simulation) launchProcess(m *machine, grant region.Grant) {
 		return
 	}
 	m.pendingLaunches[grant] = true
-	s.scheduleInput(m.process, delay, func(now clock.Instant) {
+	var blockTime clock.Instant
+	var checkLaunch input
+	checkLaunch = func(now clock.Instant) {
 		_, isFresh := m.core.View().GetAge(now)
-		if m.pendingLaunches[grant] && isFresh && !m.isGateOpen && m.core.View().AreHardDependenciesReady(grant.Instance, m.id) {
+		mayProceed, mayWait := isFresh && m.core.View().AreHardDependenciesReady(grant.Instance, m.id), false
+		if !mayProceed || blockTime != 0 {
+			blockTime = cmp.Or(blockTime, now)
+			mayProceed, mayWait = m.core.ReviewBlockedLaunch(now, blockTime, grant)
+		}
+		switch {
+		case m.pendingLaunches[grant] && mayProceed && !m.isGateOpen:
 			delete(m.pendingLaunches, grant)
 			startProcess()
-		} else {
+		case m.pendingLaunches[grant] && mayWait:
+			s.result.Counts["kept launch"]++
+			s.scheduleInput(m.process, feed.BurstInterval, checkLaunch)
+		default:
 			s.cancelLaunch(m, grant)
 		}
-	})
+	}
+	s.scheduleInput(m.process, delay, checkLaunch)
 }
 
 // cancelLaunch returns grant, if its launch still waits for the disk.
