@@ -2,6 +2,7 @@ package plan
 
 import (
 	"sort"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -16,6 +17,7 @@ type compactInstances struct {
 	machines, ports column.Packed
 	// services and indexes replace positions in a plan with packed columns.
 	services, indexes column.Packed
+	indexesByMachine  sync.Map // by service, for ListLocalIndexes
 }
 
 func (c *compactInstances) getPosition(id region.InstanceID) region.InstanceID {

@@ -53,7 +53,21 @@ func (v *View) intersect(position int) *ServiceState {
 	return state
 }
 
-// updateReadyWords looks up the machine of each record that was not ready, and after a suspension that of every record.
+// clearSuspended clears at least the bits of the machines that changes has suspended.
+func (v *View) clearSuspended(service region.ServiceID, state *ServiceState, changes *machineChanges) {
+	const lookupsPerSearch = 32
+	if changes.words == nil || len(changes.suspended)*lookupsPerSearch > int(state.ReadyCount) {
+		clear(state.Words)
+		return
+	}
+	for _, machine := range changes.suspended {
+		for _, index := range v.plan.ListLocalIndexes(machine, service) {
+			state.Words[index/64] &^= 1 << (index % 64)
+		}
+	}
+}
+
+// updateReadyWords looks up the machine of each record that was not ready, or that a suspension may concern.
 // It returns, as changes without an effect, the records whose machines have changed, even if they have changed back.
 func (v *View) updateReadyWords(position int, state *ServiceState) (affected []uint32) {
 	service, changes := v.getServiceAt(position), v.machines.summarizeChanges(state.machineIndex)
@@ -61,16 +75,14 @@ func (v *View) updateReadyWords(position int, state *ServiceState) (affected []u
 	if v.logs != nil { // more only end the log
 		maxAffectedCount += records.getChangeLimit(v.loggedChangesPerWord)
 	}
+	v.clearSuspended(service, state, changes)
 	state.ReadyCount = 0
 	for i, recorded := range records.words {
 		ready := state.Words[i] & recorded
-		if changes.hasSuspension {
-			ready = 0
-		}
 		for rest := recorded &^ ready; rest != 0; rest &= rest - 1 {
 			shift := bits.TrailingZeros64(rest)
 			index := uint32(64*i + shift)
-			machine := v.plan.GetPlacement(v.plan.GetInstanceID(service, region.InstanceIndex(index))).Machine
+			machine := v.plan.GetMachineOfIndex(service, region.InstanceIndex(index))
 			ready |= v.machines.words[machine/64] >> (machine % 64) & 1 << shift
 			if len(affected) < maxAffectedCount && changes.contains(machine) {
 				affected = append(affected, encodeChange(index, true))

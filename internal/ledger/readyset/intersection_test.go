@@ -27,6 +27,14 @@ func compileSpreadPlan(t *testing.T, offset int) *plan.Plan {
 		"  - {name: large, machines: [%s]}\n  - {name: first, machines: [m0]}\n  - {name: last, machines: [m%d]}", &machines, &placements, spreadMachineCount-1))
 }
 
+func decodeForAgent(t rapid.TB, compiled *plan.Plan) *plan.Plan {
+	decoded, err := plan.DecodeForMachine(compiled.Encode(), 5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return decoded
+}
+
 func listMachines(count int) (machines []region.MachineID) {
 	for id := range region.MachineID(count) {
 		machines = append(machines, id)
@@ -80,8 +88,8 @@ func TestSuspensionChangesOneBitAndThatOfAllIsAReset(t *testing.T) {
 
 // A long poll waits for the change index.
 func TestSuspensionRaisesOnlyTheChangeIndexesOfItsServices(t *testing.T) {
-	set := newServingSet(compileSpreadPlan(t, 0))
-	source, view := NewMirror(set, 1), NewCompleteView(set.plan)
+	set := newServingSet(compileSpreadPlan(t, 7))
+	source, view := NewMirror(set, 1), NewCompleteView(decodeForAgent(t, set.plan))
 	for _, step := range []struct {
 		values   []bool // that m0 takes in successive entries
 		expected [3]region.LedgerIndex

@@ -31,8 +31,8 @@ type machineSet struct {
 // machineChanges describes the changes of a machineSet after fromIndex, up to index.
 type machineChanges struct {
 	fromIndex, index region.LedgerIndex
-	words            []uint64 // the changed machines; nil stands for all
-	hasSuspension    bool
+	words            []uint64           // the changed machines; nil stands for all
+	suspended        []region.MachineID // those that were suspended meanwhile, unless words is nil
 }
 
 func (c *machineChanges) contains(machine region.MachineID) bool {
@@ -70,7 +70,7 @@ func (m *machineSet) summarizeChanges(fromIndex region.LedgerIndex) *machineChan
 		return summary
 	}
 	changes, isComplete := m.listChangesAfter(fromIndex)
-	*summary = machineChanges{fromIndex: fromIndex, index: m.changeIndex, hasSuspension: !isComplete, words: summary.words[:0]}
+	*summary = machineChanges{fromIndex: fromIndex, index: m.changeIndex, words: summary.words[:0], suspended: summary.suspended[:0]}
 	if !isComplete {
 		summary.words = nil
 		return summary
@@ -78,7 +78,9 @@ func (m *machineSet) summarizeChanges(fromIndex region.LedgerIndex) *machineChan
 	summary.words = append(summary.words, make([]uint64, len(m.words))...)
 	for _, change := range changes {
 		summary.words[change>>1/64] |= 1 << (change >> 1 % 64)
-		summary.hasSuspension = summary.hasSuspension || change&1 == 0
+		if change&1 == 0 {
+			summary.suspended = append(summary.suspended, region.MachineID(change>>1))
+		}
 	}
 	return summary
 }
