@@ -9,6 +9,8 @@ One entry for each key design decision: the problem, the options with their numb
 - [Slow disks, and leaders that are alive but unfit](ledger-health.md)
 - [An overloaded leader](overload.md)
 - [Full links, and distributing the ready set](ready-set-distribution.md)
+- [The confirmed machines as a set of their own](confirmed-machines.md)
+- [Late agents, and the end of postponed suspensions](late-agents.md)
 - [Faults on the path of a heartbeat](heartbeat-paths.md)
 - [Frames or gRPC](stream-framing.md)
 - [One batch in flight, and messages that carry state](one-batch-in-flight.md)

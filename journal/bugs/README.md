@@ -368,6 +368,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A test ran `lumen doctor` before the agents had the new plan](test-doctor-precedes-the-plan.md)
 - [A daemon that was killed in its execve counted as ready](agent-120-killed-execve-counts-as-ready.md)
 - [An agent's stop at the end of an execve used an attempt](agent-121-stopped-agent-forgets-killed-execve.md)
+- [A few late agents stopped all grants and lookups](field-01-late-agents-stop-the-region.md)
 - [A late agent killed programs that had been running for seconds](field-02-running-program-killed.md)
 - [Probes used up a machine's source ports](field-11-probe-sockets.md)
 - [A starved agent withdrew healthy instances](agent-130-starved-agent-withdraws-instance.md)

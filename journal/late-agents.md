@@ -1,0 +1,40 @@
+# Late agents, and the end of postponed suspensions
+
+**Problem.** In a recovery of 40,000 real agents the leader withheld waves and proofs for half of the time. `tests/regression/field/01-late-agents.py` isolates that: with 1,200 machines,
+of which 2% are late and one at a time hangs, the recovery stood still for as long as the pauses lasted.
+
+**Invariant.** A late or hung machine delays no grant or lookup on another that does not depend on it.
+
+## Each wait of the whole region
+
+| wait | what a late agent could do with it | now |
+| --- | --- | --- |
+| The postponement after late heartbeats | Stop waves and proofs for 10 s with each hang | Deleted |
+| No wave while any machine is past its timeout | Stop waves for the leader's lag, which late relays raise | Deleted. That machine is demoted, so only the grants that would rest on it wait. |
+| The leader's lag extends the timeout | Age every proof by that lag with each hang | Only its part above 1 s counts. A punctual machine is silent for at most 1.25 s, and so has the time for the rest. |
+| The drain after a silence | A heartbeat between the timeout and the next sweep canceled the suspension. It may have been old, so all proofs then waited for two more, up to 4 s. | It cancels nothing, unless the leader has lagged or awaits a transfer. |
+| The wait for a transfer | The nodes count recent machines at different instants, so late agents put a follower ahead at random. Each hang then stopped all proposals. | The follower must hear more machines than the leader has heard within the whole timeout. |
+| Demotions | None of their own, but one entry could hold any number | They share the limit of 2,000 with suspensions. |
+| The watermark; proofs of a new leader; pending withdrawals | Delay first grants or proofs by up to the timeout | Unchanged: safety needs them. |
+
+The third to fifth rows were found by reading, and each has a unit test. None was measured alone.
+
+Deleting the lag too was rejected. After a stall of 4 s the leader would suspend every machine, and then prove views that list only those which it has confirmed again.
+
+## The other feedback
+
+- **Dials.** `ComputeDialDelay` was truncated to whole seconds, since a postponed dial waited for the next heartbeat. The end of a delay now makes a probe due, so any delay is exact.
+  Rounding at random was rejected: it leaves 1,000 of 2,000 agents without a delay. The cost is that a fallback beside a full link can be too late from 1,500 machines on, not 4,000.
+- **Streams.** A starved agent took its own lateness for the silence of its relay, and asked three relays and five nodes at once. It now adds one at a time.
+- **Returned grants.** A grant behind a suspension is kept for 4 s, as is a launch whose last check meets a suspension or a stale view. Handing such a launch back to the core was rejected:
+  two attempts of one generation would make the records of adoption ambiguous. It waits in place, and the core reviews it, because the view that ends the wait can bring a hold or a stop.
+
+## Results
+
+Real, `field/01`, one run each on a 32-core AMD EPYC virtual machine beside other work.
+
+| build | load average | real seconds after the control | failed lookups |
+| --- | ---: | ---: | ---: |
+| `b72c9077` | low | 57 | 4.27% |
+| Two sets alone | over 800 | 53 | 3.51% |
+| And no postponement | over 200 | -1 | 0.17% |
