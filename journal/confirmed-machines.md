@@ -47,3 +47,4 @@ An old subscriber would take records for ready instances, and list suspended one
 
 A new view that gets a delta of the old form replaces its records by its ready instances, and continues as an old view. Its next new upstream sends everything once.
 The protocol simulation runs half of the agents and relays in the old form in every fifth seed.
+The script `record/93` upgrades a real cluster of `b72c9077`, and suspends a machine at each step.

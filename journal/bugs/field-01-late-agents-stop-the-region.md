@@ -5,4 +5,4 @@
 - **Cause:** The leader postponed suspensions while heartbeats were late, and chose no wave and proved no view until the overdue machine was suspended.
 - **Fix:** [A suspension is one bit](../confirmed-machines.md), and [is never postponed for late heartbeats](../late-agents.md).
 - **Cost:** An agent without CPU time for 4 s is suspended, also in a region-wide overload.
-- **Test:** `TestLateHeartbeatsPostponeNoSuspensionAndLimitNoProof`; scripts `field/01` and `field/31`.
+- **Test:** `TestLateHeartbeatsPostponeNoSuspensionAndLimitNoProof`; scripts `field/01` and `field/31`, and `record/93` for the upgrade.
