@@ -1,8 +1,9 @@
 package region
 
+// The fakes of a drill need this package to initialize before os, so it cannot import fmt or strings.
 import (
-	"fmt"
-	"strings"
+	"slices"
+	"strconv"
 )
 
 // InstanceUID identifies an instance within its service, whatever its index, machine and port. No cluster issues one twice.
@@ -14,13 +15,19 @@ type InstanceUID struct {
 }
 
 // String returns uSERIES-ORDINAL, which is also valid as the id of an instance in a manifest.
-func (u InstanceUID) String() string { return fmt.Sprintf("u%d-%d", u.Series, u.Ordinal) }
+func (u InstanceUID) String() string {
+	return "u" + strconv.FormatUint(uint64(u.Series), 10) + "-" + strconv.FormatUint(uint64(u.Ordinal), 10)
+}
 
 // ParseInstanceUID reverses InstanceUID.String.
 func ParseInstanceUID(text string) (uid InstanceUID, isValid bool) {
-	if !strings.HasPrefix(text, "u") {
+	separator := slices.Index([]byte(text), '-')
+	if separator < 1 {
 		return uid, false
 	}
-	_, err := fmt.Sscanf(text, "u%d-%d", &uid.Series, &uid.Ordinal)
-	return uid, err == nil && uid.String() == text
+	// Text that does not parse, or overflows, differs from the result of String.
+	series, _ := strconv.ParseUint(text[1:separator], 10, 64)
+	ordinal, _ := strconv.ParseUint(text[separator+1:], 10, 64)
+	uid = InstanceUID{Generation(series), InstanceIndex(ordinal)}
+	return uid, uid.String() == text
 }
