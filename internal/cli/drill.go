@@ -55,7 +55,7 @@ func newDrillCommand() *cobra.Command {
 		Short: "Rehearse a cold start with real processes on this host",
 		Long: "Rehearse a cold start on loopback, with every ledger node and agent as its own process. Without a\n" +
 			"manifest it runs a built-in region of 20 machines, one of them dead, and kills the leader in mid-recovery.\n\n" +
-			"The exit status is 1 after a violation, a stall or an unserved service.",
+			"The exit status is 1 after a violation, a stall, a breaker trip or an unserved service.",
 		Example: "  lumen drill --keep\n  lumen drill region/region.yaml --scenario region/scenario.yaml --speed 30",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -33,7 +33,7 @@ actual times, operator actions, and the verdict on the promises.
 Without arguments it reads what the ledger nodes of a running cluster have recorded. It can also read their data
 directories, or the history of a drill or a simulation.
 
-The exit status is 1 after a violation, a stall or an unserved service.`,
+The exit status is 1 after a violation, a stall, a breaker trip or an unserved service.`,
 		Example: "  lumen report --config cluster/operator.yaml\n  lumen report cluster/nodes/*\n" +
 			"  lumen report region.yaml run.history --scenario scenario.yaml --json",
 		Args: cobra.ArbitraryArgs,

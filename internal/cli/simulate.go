@@ -38,7 +38,7 @@ func newSimulateCommand() *cobra.Command {
 		Short: "Rehearse a cold start on a virtual clock",
 		Long: "Rehearse a cold start with the production ledger and scheduler on a virtual clock. Consensus, the\n" +
 			"network, the agents and the instances are models; no command of the manifest runs.\n\n" +
-			"The exit status is 1 after a violation, a stall or an unserved service.",
+			"The exit status is 1 after a violation, a stall, a breaker trip or an unserved service.",
 		Example: "  lumen simulate region/region.yaml --scenario region/scenario.yaml --trace trace.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

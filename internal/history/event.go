@@ -44,7 +44,7 @@ const (
 
 	// What discovery clients sent and got back. Time is the receive time.
 
-	LookupCompleted // Machine (the agent that was asked), Service, Lookup
+	LookupCompleted // Machine (the agent that was asked), Service, Lookup, and the Generation of a drill's instance that asks
 
 	// What ledger nodes applied. Every node records each entry, also when it replays its log.
 
@@ -83,6 +83,16 @@ const (
 
 	PreparationStart // instance
 	PreparationExit  // instance, however it ends, a power cut included
+
+	// What follows from a scenario's true dependencies, capacities and watts. None breaks a promise.
+
+	DependencyLookup // instance and, as Digest, the service that it asks its simulated agent for
+	CollapseBegin    // Service
+	CollapseEnd      // Service
+	ThermalTrip      // Domain, Budget (the rating), Detail; a power cut follows
+	RatingChanged    // Domain, Budget (the rating)
+	DomainPowerOff   // Domain, or region.NoDomain for the region; only where breakers are thermal
+	DomainPowerOn    // the same; it ends one DomainPowerOff
 )
 
 // IsPreparation reports whether the kind is an event of a prepare command.
@@ -90,6 +100,9 @@ func (k Kind) IsPreparation() bool { return k == PreparationStart || k == Prepar
 
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
 const PreemptionDetail = "preempt"
+
+// DetailShedding is the Detail of the StopReceived of an instance that is stopped to shed load.
+const DetailShedding = "shed"
 
 // DetailEviction marks the ControlApplied event of a replacement that is stopped because it conflicts with a later plan.
 const DetailEviction = "evict"

@@ -17,7 +17,7 @@ import (
 const Magic = "LUMENHST"
 
 // Version is the version of the file format.
-const Version = 2
+const Version = 3
 
 const (
 	bufferBytes = 64 << 10

@@ -5,6 +5,8 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/truth"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
@@ -22,6 +24,9 @@ type breakerModel struct {
 	rating    []region.Milliwatts
 	staysOff  map[region.MachineID]bool // its idle_watts are not in draw
 	tripped   []bool                    // until the draw is within the rating again
+	// With these, the processes draw their true watts through thermal breakers, and draw and rating are unused.
+	power   *scenario.Power
+	thermal *truth.Breakers
 }
 
 func newBreakerModel(layout *topology.Topology) *breakerModel {
@@ -37,6 +42,9 @@ func newBreakerModel(layout *topology.Topology) *breakerModel {
 
 // observeEvent returns the domains whose breakers the event trips.
 func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.DomainID) {
+	if b.thermal != nil {
+		b.thermal.Observe(event)
+	}
 	if event.Kind == history.BudgetRequested || event.Kind == history.BudgetCommitted || event.Kind == history.ControlApplied {
 		// A raised budget may be in use before the operator's call returns.
 		b.rating[event.Domain] = max(b.rating[event.Domain], event.Budget)
@@ -49,6 +57,10 @@ func (b *breakerModel) observeEvent(event *history.Event) (tripped []region.Doma
 	}
 	version := b.layout.FindProcessVersion(event)
 	change := b.updateProcesses(event, version)
+	if b.thermal != nil {
+		b.thermal.AddDraw(event.Time, event.Machine, change)
+		return nil
+	}
 	for domain := version.Machines[event.Machine].Domain; domain != region.NoDomain; domain = b.layout.Domains[domain].Parent {
 		b.draw[domain] += change
 		if b.draw[domain] <= b.rating[domain] {
@@ -80,10 +92,14 @@ func (b *breakerModel) setStaysOff(id region.MachineID, staysOff bool) {
 func (b *breakerModel) updateProcesses(event *history.Event, version *topology.Topology) region.Milliwatts {
 	b.processes = append(b.processes, make([]processCounts, len(b.layout.ServiceOf)-len(b.processes))...) // the checker adds replacements
 	service, counts := &version.Services[event.Service], &b.processes[b.layout.LocateInstance(event.Service, event.Index, event.Machine)]
+	watts := scenario.Watts{Start: service.StartWatts, Run: service.RunWatts}
+	if b.power != nil {
+		watts = b.power.GetWatts(event.Service, &service.Policy)
+	}
 	switch kind := event.Kind; {
 	case kind == history.ProcessStart:
 		counts.surging, counts.generation = counts.surging+1, version.FirstGeneration
-		return service.StartWatts
+		return watts.Start
 	case kind == history.PreparationStart:
 		counts.preparing, counts.generation = counts.preparing+1, version.FirstGeneration
 		return service.Prepare.Watts
@@ -93,13 +109,13 @@ func (b *breakerModel) updateProcesses(event *history.Event, version *topology.T
 	case counts.surging > 0 && (kind == history.ProcessWarm || kind == history.ProcessReady && service.Warmup == 0):
 		counts.surging--
 		counts.steady++
-		return service.RunWatts - service.StartWatts
+		return watts.Run - watts.Start
 	case kind == history.ProcessExit && counts.steady > 0:
 		counts.steady--
-		return -service.RunWatts
+		return -watts.Run
 	case kind == history.ProcessExit && counts.surging > 0:
 		counts.surging--
-		return -service.StartWatts
+		return -watts.Start
 	default:
 		return 0
 	}

@@ -15,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/truth"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
@@ -74,6 +75,9 @@ func NewObserver(config Config) *Observer {
 		scenario: config.Scenario,
 	}
 	o.breakers = newBreakerModel(o.checker.Layout())
+	if o.breakers.power = config.Scenario.Power; o.breakers.power != nil {
+		o.breakers.thermal = truth.NewBreakers(config.Manifest, o.breakers.power, header.Origin, header.Speed)
+	}
 	if config.Detail == history.DetailProtocol {
 		o.warmups = &warmupQueue{layout: layout, speed: header.Speed, surging: map[instanceName]region.Generation{}}
 	}
@@ -88,7 +92,7 @@ func NewObserver(config Config) *Observer {
 }
 
 // Observe takes the next event, in time order and at equal times in causal order. It returns the
-// domains that the caller must now cut; it has recorded their BreakerTrip events itself. An event
+// domains that the caller must now cut; it has recorded their BreakerTrip or ThermalTrip events itself. An event
 // with an undeclared ID is dropped, and Finish returns its error.
 //
 // After Finish, only the checker sees events, and no UnexpectedExit: the user of a kept drill kills processes.
@@ -96,15 +100,39 @@ func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 	if o.isFinished && event.Kind == history.UnexpectedExit {
 		return nil
 	}
-	if o.warmups != nil {
-		for o.warmups.due.GetDeadline() < event.Time {
-			o.Observe(o.warmups.due.Pop())
+	tripped = o.Advance(event.Time - 1)
+	if o.warmups == nil || o.warmups.observeEvent(&event) {
+		tripped = append(tripped, o.dispatchEvent(&event)...)
+	}
+	return tripped
+}
+
+// Advance ends the warmups and trips the thermal breakers that are due by now, when no earlier event is left.
+// It returns the domains that the caller must cut.
+func (o *Observer) Advance(now clock.Instant) (tripped []region.DomainID) {
+	for {
+		warmTime := clock.Never
+		if o.warmups != nil {
+			warmTime = o.warmups.due.GetDeadline()
 		}
-		if !o.warmups.observeEvent(&event) {
-			return nil
+		if o.breakers.thermal != nil && !o.isFinished {
+			if trip, exists := o.breakers.thermal.PopTrip(min(now, warmTime)); exists {
+				o.dispatchEvent(&trip)
+				tripped = append(tripped, trip.Domain)
+				continue
+			}
+		}
+		if warmTime > now {
+			return tripped
+		}
+		if warm := o.warmups.due.Pop(); o.warmups.observeEvent(&warm) {
+			o.dispatchEvent(&warm)
 		}
 	}
-	if err := o.checker.Observe(&event); err != nil {
+}
+
+func (o *Observer) dispatchEvent(event *history.Event) (tripped []region.DomainID) {
+	if err := o.checker.Observe(event); err != nil {
 		o.err = cmp.Or(o.err, err)
 		return nil
 	}
@@ -114,23 +142,44 @@ func (o *Observer) Observe(event history.Event) (tripped []region.DomainID) {
 	if o.isFinished {
 		return nil
 	}
-	o.trackEvent(&event)
-	o.recorder.Record(event)
+	o.trackEvent(event)
+	o.recorder.Record(*event)
 	if o.trace != nil {
-		o.trace.Write(event)
+		o.trace.Write(*event)
 	}
 	if o.history != nil {
-		o.history.Write(event)
+		o.history.Write(*event)
 	}
-	tripped = o.breakers.observeEvent(&event)
+	tripped = o.breakers.observeEvent(event)
 	for _, domain := range tripped {
-		o.Observe(history.Event{
+		o.dispatchEvent(&history.Event{
 			Time: event.Time, Kind: history.BreakerTrip, Domain: domain, Budget: o.breakers.rating[domain],
 			Detail: fmt.Sprintf("draw of %s watts", o.breakers.draw[domain]),
 		})
 	}
 	return tripped
 }
+
+// GetTripDeadline returns a time before which no thermal breaker trips, unless the draw changes.
+func (o *Observer) GetTripDeadline() clock.Instant {
+	if o.breakers.thermal == nil {
+		return clock.Never
+	}
+	return o.breakers.thermal.GetDeadline()
+}
+
+// IsTripDue reports whether the run must go on for an overloaded thermal breaker, even if it is complete or stalled.
+func (o *Observer) IsTripDue() bool {
+	return o.breakers.thermal != nil && o.breakers.thermal.IsTripDue()
+}
+
+// IsTrippingRepeatedly reports whether the run must end, because a thermal breaker has tripped too often.
+func (o *Observer) IsTrippingRepeatedly() bool {
+	return o.breakers.thermal != nil && o.breakers.thermal.IsTrippingRepeatedly()
+}
+
+// NoteProgress moves the stall deadline for a start that was still doing work at progressTime.
+func (o *Observer) NoteProgress(progressTime clock.Instant) { o.tracker.NoteProgress(progressTime) }
 
 // GetProgress returns the present counts in constant time.
 func (o *Observer) GetProgress() Progress {

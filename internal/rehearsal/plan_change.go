@@ -124,6 +124,9 @@ func (o *Observer) trackEvent(event *history.Event) {
 // Lumen's, so it raises the rating.
 func (b *breakerModel) followPlan(next *topology.Topology) {
 	b.processes = topology.Renumber(b.processes, b.layout, next, processCounts{})
+	if b.thermal != nil {
+		b.thermal.FollowManifest(next.Manifest)
+	}
 	draw := slices.Clone(next.IdleDraw)
 	for id, staysOff := range b.staysOff {
 		if staysOff {

@@ -18,9 +18,9 @@ type Result struct {
 	verify.Report
 }
 
-// HasFindings reports whether the run broke a promise, stalled or left a service unserved.
+// HasFindings reports whether the run broke a promise, stalled, tripped a breaker or left a service unserved.
 func (r Result) HasFindings() bool {
-	return r.Violations > 0 || r.ServicesUnserved > 0 || len(r.Stalls) > 0
+	return r.Violations > 0 || r.ServicesUnserved > 0 || len(r.Stalls) > 0 || len(r.BreakerTrips) > 0
 }
 
 // WriteText writes the result for an operator.
@@ -71,8 +71,30 @@ func (r Result) WriteText(output io.Writer) error {
 			return fmt.Sprintf("%s (priority %d): %d for lack of power in domain %s", entry.Service, entry.Priority, entry.InstanceCount, entry.Domain)
 		})
 	}
+	r.writeTotals(&text)
 	_, err := io.WriteString(output, text.String()+r.FormatViolations())
 	return err
+}
+
+// writeTotals omits what did not occur, except for the attempts.
+func (r Result) writeTotals(text *strings.Builder) {
+	writeCount := func(key string, count int) {
+		if count > 0 {
+			fmt.Fprintf(text, "%-23s %d\n", key, count)
+		}
+	}
+	fmt.Fprintf(text, "%-23s %d\n", "attempt_count", r.AttemptCount)
+	writeCount("preemption_count", r.PreemptionCount)
+	writeCount("shed_count", r.ShedCount)
+	writeCount("collapses", len(r.Collapses))
+	writeList(text, r.Collapses, func(collapse measure.Collapse) string {
+		if collapse.EndSeconds == nil {
+			return fmt.Sprintf("%s from %.3f s, without an end", collapse.Service, collapse.BeginSeconds)
+		}
+		return fmt.Sprintf("%s from %.3f s to %.3f s", collapse.Service, collapse.BeginSeconds, *collapse.EndSeconds)
+	})
+	writeCount("breaker_trips", len(r.BreakerTrips))
+	writeList(text, r.BreakerTrips, func(trip measure.BreakerTrip) string { return fmt.Sprintf("%s at %.3f s", trip.Domain, trip.Seconds) })
 }
 
 func writeList[Item any](text *strings.Builder, items []Item, formatItem func(Item) string) {

@@ -1,5 +1,7 @@
 package clock
 
+import "iter"
+
 // queueArity keeps the heap shallow, and the children of an entry in adjacent cache lines. With
 // container/heap, the timers took 7% of a full-size simulation.
 const queueArity = 4
@@ -41,6 +43,14 @@ func (q *Queue[T]) GetDeadline() Instant {
 		return Never
 	}
 	return q.entries[0].deadline
+}
+
+// ListValues yields the values in no particular order, which is the same for equal sequences of calls.
+func (q *Queue[T]) ListValues() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for index := 0; index < len(q.entries) && yield(q.entries[index].value); index++ { //nolint:revive // the condition does the work
+		}
+	}
 }
 
 // Pop removes the value with the earliest deadline. The queue must not be empty.

@@ -60,6 +60,8 @@ var kinds = map[string]history.Kind{
 	"agent_fault": history.AgentFaultBegin, "agent_return": history.AgentFaultEnd,
 	"node_fault": history.NodeFaultBegin, "node_return": history.NodeFaultEnd,
 	"request_budget": history.BudgetRequested, "commit_budget": history.BudgetCommitted,
+	"collapse": history.CollapseBegin, "recover": history.CollapseEnd, "thermal_trip": history.ThermalTrip, "rating": history.RatingChanged,
+	"domain_off": history.DomainPowerOff, "domain_on": history.DomainPowerOn,
 	"trip": history.BreakerTrip, "unexpected_exit": history.UnexpectedExit,
 	"register": history.RegistrationSent, "accept": history.RegistrationAccepted, "grant": history.GrantReceived,
 	"report": history.ReportSent, "acknowledge": history.ReportAcknowledged, "lookup": history.LookupCompleted,

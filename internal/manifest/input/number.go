@@ -70,6 +70,25 @@ func (v Value) ParseSeconds(fallback time.Duration) time.Duration {
 	return time.Duration(number)
 }
 
+// ParseDecimal returns a number in [minimum, maximum], truncated to six decimals.
+func (v Value) ParseDecimal(minimum, maximum, fallback float64) float64 {
+	const decimalCount, scale = 6, 1e6
+	if v.ParseText() == "" || v.reportAmbiguous() {
+		return fallback
+	}
+	magnitude := v
+	magnitude.text = strings.TrimPrefix(v.text, "-")
+	number, _, ok := magnitude.parseNumber(decimalCount)
+	if magnitude.text != v.text {
+		number = -number
+	}
+	if value := float64(number) / scale; ok && value >= minimum && value <= maximum {
+		return value
+	}
+	v.ReportInvalid(fmt.Sprintf("a number from %g to %.0f, without a unit or thousands separators", minimum, maximum))
+	return fallback
+}
+
 // ParseDuration reads a non-negative Go duration string.
 func (v Value) ParseDuration(fallback time.Duration) time.Duration {
 	if v.ParseText() == "" {

@@ -14,11 +14,13 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/supervisor"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
+	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
 	"lumen.example/lumen.git/internal/rehearsal/localcluster"
 )
 
@@ -131,6 +133,14 @@ func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 		AgentOptions:        config.AgentOptions,
 		SingleThreadedFakes: config.SingleThreadedFakes,
 		RunsFenceCommand:    config.RunsFenceCommand || config.Services == child.RealServices,
+	}
+	if config.Services != child.RealServices {
+		settings.IsModelled, settings.Lookups = config.Scenario.AffectsStarts(), map[region.ServiceID][]fake.Dependency{}
+		for service, targets := range config.Scenario.ListLookups() {
+			settings.Lookups[service] = column.Map(targets, func(id region.ServiceID) fake.Dependency {
+				return fake.Dependency{Service: id, Name: c.plan.Services[id].Name}
+			})
+		}
 	}
 	for _, node := range c.layout.Cluster.Nodes {
 		settings.NodeDirectories = append(settings.NodeDirectories, c.layout.GetNodeDirectory(node.Name))

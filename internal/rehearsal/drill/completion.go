@@ -23,15 +23,15 @@ const (
 func (d *Drill) awaitEnd(ctx context.Context) error {
 	var stallDeadline, lastProgress clock.Instant
 	checkEnd := func() bool {
-		isComplete, deadline := d.monitor.checkCompletion()
+		state := d.monitor.checkCompletion(d.monitor.getProgressTime())
 		now := clock.Now()
-		if deadline != stallDeadline || d.faults.scheduledCount > 0 {
-			stallDeadline, lastProgress = deadline, now
+		if state.stallDeadline != stallDeadline || d.faults.scheduledCount > 0 {
+			stallDeadline, lastProgress = state.stallDeadline, now
 		}
 		// A fault that waits for a leader does not count if none can be elected.
 		canPlayFault := len(d.faults.awaitingLeader)+len(d.faults.budgetChanges)+d.faults.applyCount > 0 && d.hasMajority()
 		isStalled := now >= max(stallDeadline, lastProgress.Add(minStallTimeout))
-		return d.faults.scheduledCount == 0 && (isStalled || isComplete && !canPlayFault)
+		return state.isTrippingRepeatedly || d.faults.scheduledCount == 0 && !state.isTripDue && (isStalled || state.isComplete && !canPlayFault)
 	}
 	for hasEnded := false; !hasEnded; {
 		if !clock.Sleep(ctx, tickInterval) {

@@ -26,7 +26,7 @@ func (d *Drill) selectInterceptedHosts() error {
 		if !fault.Action.AffectsSystemCalls() {
 			continue
 		}
-		hosts := d.listHosts(nil, fault.ListMachines(d.config.Manifest))
+		hosts := d.listHosts(nil, d.config.Scenario.ListMachines(&fault, d.config.Manifest))
 		if fault.HasNodeTarget() {
 			hosts = d.nodes
 		}
@@ -107,7 +107,7 @@ func (d *Drill) recordHostEvent(h *host, nodeKind, machineKind history.Kind, act
 }
 
 func (d *Drill) cutLinks(node region.NodeID, fault *scenario.Fault, change int32) {
-	for _, machine := range fault.ListMachines(d.config.Manifest) {
+	for _, machine := range d.config.Scenario.ListMachines(fault, d.config.Manifest) {
 		d.monitor.table.GetCutCount(node, machine).Add(change)
 	}
 }

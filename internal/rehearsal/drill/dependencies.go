@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -61,7 +62,7 @@ func (t *instanceTracker) isServiceServing(id region.ServiceID) bool {
 }
 
 // lowerMinReady lets the fakes that wait for a service go on with count instances of it.
-func (t *instanceTracker) lowerMinReady(id region.ServiceID, count int) {
+func (t *instanceTracker) lowerMinReady(now clock.Instant, id region.ServiceID, count int) {
 	state := &t.dependencies
 	if t.table == nil || count >= cmp.Or(state.loweredMinReadies[id], t.plan.Services[id].MinReady) {
 		return
@@ -70,10 +71,13 @@ func (t *instanceTracker) lowerMinReady(id region.ServiceID, count int) {
 		state.loweredMinReadies = map[region.ServiceID]int{}
 	}
 	state.loweredMinReadies[id] = count
+	if t.starts != nil {
+		t.starts.LowerMinReady(now, id, count)
+	}
 	t.followDependencies()
 }
 
-func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
+func (t *instanceTracker) setServing(now clock.Instant, id region.InstanceID, isServing bool) {
 	state, placement := &t.dependencies, t.getPlacement(id)
 	if t.table == nil || isServing == (*state.instances.Get(id) == serving) {
 		return
@@ -83,10 +87,13 @@ func (t *instanceTracker) setServing(id region.InstanceID, isServing bool) {
 			t.storeInstanceBlock(hosted)
 		}
 	}
+	change := -1
 	if isServing {
-		state.servingCounts[placement.Service]++
-	} else {
-		state.servingCounts[placement.Service]--
+		change = 1
+	}
+	state.servingCounts[placement.Service] += change
+	if t.starts != nil {
+		t.starts.AddReady(now, placement.Service, change)
 	}
 	if service := &t.plan.Services[placement.Service]; state.services[placement.Service].update(t.isServiceServing(placement.Service)) {
 		for _, edge := range service.Dependents {

@@ -18,6 +18,7 @@ const maxQueuedBatches = 1 << 18
 // eventBatch is consecutive events. observed, if set, is closed once the observer has seen them.
 type eventBatch struct {
 	events   []history.Event
+	endTime  clock.Instant // no later event precedes it
 	observed chan struct{}
 }
 
@@ -41,7 +42,7 @@ func startEventQueue(observer *rehearsal.Observer, collector *timing.Collector) 
 	go func() {
 		defer close(q.ended)
 		for batch := range q.batches {
-			q.observeEvents(batch.events)
+			q.observeEvents(batch.events, batch.endTime)
 			if batch.observed != nil {
 				close(batch.observed)
 			}
@@ -50,19 +51,22 @@ func startEventQueue(observer *rehearsal.Observer, collector *timing.Collector) 
 	return q
 }
 
-func (q *eventQueue) observeEvents(events []history.Event) {
+func (q *eventQueue) observeEvents(events []history.Event, endTime clock.Instant) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isFinished && !q.keepsChecking || len(events) == 0 {
+	if q.isFinished && !q.keepsChecking {
 		return
 	}
-	q.maxLag = max(q.maxLag, clock.Now().Sub(events[0].Time))
+	if len(events) > 0 {
+		q.maxLag = max(q.maxLag, clock.Now().Sub(events[0].Time))
+	}
 	for _, event := range events {
 		if !q.isFinished {
 			q.timing.Observe(event)
 		}
 		q.trippedDomains = append(q.trippedDomains, q.observer.Observe(event)...)
 	}
+	q.trippedDomains = append(q.trippedDomains, q.observer.Advance(endTime-1)...)
 }
 
 func (q *eventQueue) takeTrippedDomains() []region.DomainID {
@@ -79,10 +83,20 @@ func (q *eventQueue) getProgress() rehearsal.Progress {
 	return q.observer.GetProgress()
 }
 
-func (q *eventQueue) checkCompletion() (isComplete bool, stallDeadline clock.Instant) {
+// completion is what decides the end of a run.
+type completion struct {
+	isComplete, isTripDue, isTrippingRepeatedly bool
+	stallDeadline                               clock.Instant
+}
+
+func (q *eventQueue) checkCompletion(progressTime clock.Instant) completion {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.trippedDomains) == 0 && q.observer.IsComplete(), q.observer.GetStallDeadline()
+	q.observer.NoteProgress(progressTime)
+	return completion{
+		isComplete: q.observer.IsComplete(), stallDeadline: q.observer.GetStallDeadline(),
+		isTripDue: len(q.trippedDomains) > 0 || q.observer.IsTripDue(), isTrippingRepeatedly: q.observer.IsTrippingRepeatedly(),
+	}
 }
 
 func (q *eventQueue) finish(keepsChecking bool) (rehearsal.Result, error) {

@@ -16,7 +16,7 @@ import (
 type faultPlayer struct {
 	scheduledCount int // beginnings and ends that have a timer
 	awaitingLeader []*scenario.Fault
-	activeBudgets  []*scenario.Fault // set_budget faults; a domain's last is in force
+	activeWatts    []*scenario.Fault // set_budget and set_capacity faults; a domain's last of each is in force
 	applyCount     int               // of the plan changes in progress
 	budgetChanges  []history.Event   // the operator calls to make, as their BudgetRequested events
 }
@@ -34,8 +34,8 @@ func (d *Drill) scheduleFaultStep(start clock.Instant, delay time.Duration, step
 
 func (d *Drill) playFault(fault *scenario.Fault) {
 	switch {
-	case fault.Action == scenario.SetBudget:
-		d.playBudgetFault(fault)
+	case fault.Action.ChangesWatts():
+		d.playWattsFault(fault)
 	case fault.Action == scenario.KillInstance || fault.Action == scenario.HangInstance:
 		d.playInstanceFault(fault)
 	case fault.Action == scenario.Apply:
@@ -50,7 +50,7 @@ func (d *Drill) playFault(fault *scenario.Fault) {
 		case scenario.TargetDomain:
 			target = "domain " + d.cluster.plan.Domains[fault.Domain].Name
 		}
-		d.playHostFault(fault, d.listHosts(fault.ListUnpoweredNodes(d.config.Manifest), fault.ListMachines(d.config.Manifest)), target)
+		d.playHostFault(fault, d.listHosts(fault.ListUnpoweredNodes(d.config.Manifest), d.config.Scenario.ListMachines(fault, d.config.Manifest)), target)
 	default:
 		d.faults.awaitingLeader = append(d.faults.awaitingLeader, fault)
 		if len(d.faults.awaitingLeader) == 1 {
@@ -76,9 +76,16 @@ func (d *Drill) playHostFault(fault *scenario.Fault, hosts []*host, target strin
 		duration = "for " + fault.For.String()
 	}
 	d.reportAction("%s: %s, %s", fault.Action, target, duration)
+	domain, isDomainCut := d.config.Scenario.FindCutDomain(fault)
+	if isDomainCut {
+		d.recordEvent(history.Event{Kind: history.DomainPowerOff, Domain: domain})
+	}
 	end := d.beginHostFault(hosts, fault)
 	d.scheduleFaultStep(start, fault.For, func() {
 		d.reportAction("%s ends: %s", fault.Action, target)
+		if isDomainCut {
+			d.recordEvent(history.Event{Kind: history.DomainPowerOn, Domain: domain})
+		}
 		end()
 	})
 }
@@ -130,17 +137,24 @@ func (d *Drill) playLedgerFault(fault *scenario.Fault, leader *host) {
 	d.playHostFault(fault, targets, strings.Join(names, " and "))
 }
 
-func (d *Drill) playBudgetFault(fault *scenario.Fault) {
-	d.faults.activeBudgets = append(d.faults.activeBudgets, fault)
-	d.requestBudget(fault.Domain)
+func (d *Drill) playWattsFault(fault *scenario.Fault) {
+	d.faults.activeWatts = append(d.faults.activeWatts, fault)
+	d.updateWatts(fault)
 	d.scheduleFaultStep(clock.Now(), fault.For, func() {
-		d.faults.activeBudgets = slices.DeleteFunc(d.faults.activeBudgets, func(active *scenario.Fault) bool { return active == fault })
-		d.requestBudget(fault.Domain)
+		d.faults.activeWatts = slices.DeleteFunc(d.faults.activeWatts, func(active *scenario.Fault) bool { return active == fault })
+		d.updateWatts(fault)
 	})
 }
 
-func (d *Drill) requestBudget(domain region.DomainID) {
-	change := history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: scenario.FindBudget(d.cluster.declared, d.faults.activeBudgets, domain)}
+// updateWatts sets the budget or the rating that fault changes to that of the last active fault, or to its original value.
+func (d *Drill) updateWatts(fault *scenario.Fault) {
+	change := history.Event{Kind: history.BudgetRequested, Domain: fault.Domain, Budget: d.config.Scenario.FindWatts(fault, d.faults.activeWatts, d.cluster.declared)}
+	if fault.Action == scenario.SetCapacity {
+		d.reportAction("%s: domain %s, %s watts", fault.Action, d.cluster.plan.Domains[fault.Domain].Name, change.Budget)
+		change.Kind = history.RatingChanged
+		d.recordEvent(change)
+		return
+	}
 	d.faults.budgetChanges = append(d.faults.budgetChanges, change)
 	if len(d.faults.budgetChanges) == 1 {
 		d.sendNextBudget()

@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/ipc"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/truth"
 )
 
 // instanceTracker turns the phases that attempts send into process events, adds the events that a
@@ -27,15 +28,18 @@ type instanceTracker struct {
 	hosts        map[region.InstanceID]region.MachineID // of the latest start of each replacement
 	preparations map[region.InstanceID]*liveAttempt     // by the ID of the preparation
 	dependencies dependencyState
+	starts       *truth.Starts // nil unless fakes play a scenario with dependencies or capacities
+	lookups      map[region.ServiceID][]region.ServiceID
 }
 
 type liveAttempt struct {
-	grant     region.Grant
-	machine   region.MachineID
-	pid       int // 0 unless it is a fake
-	startTime clock.Instant
-	isReady   bool
-	hangCount int
+	grant       region.Grant
+	machine     region.MachineID
+	pid         int // 0 unless it is a fake
+	startTime   clock.Instant
+	isReady     bool
+	hangCount   int
+	failsProbes bool // as last recorded for a hang or a collapse
 }
 
 // newInstanceTracker writes the scenario to a new table.
@@ -48,6 +52,12 @@ func newInstanceTracker(compiled *plan.Plan, config Config, table *ipc.Table, re
 			for _, id := range fault.SelectInstances(compiled.Services[fault.Service].Instances) {
 				table.GetInstance(id).IsFaultTarget = true
 			}
+		}
+	}
+	if config.Services != child.RealServices {
+		t.starts, t.lookups = truth.NewStarts(compiled, config.Scenario, config.Speed), config.Scenario.ListLookups()
+		for _, row := range config.Scenario.Capacities {
+			table.Services[row.Service].MayFailProbes = row.FailsProbes && compiled.Services[row.Service].Type != manifest.TypeOneshot
 		}
 	}
 	for _, id := range config.HeldServices {
@@ -159,6 +169,11 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 		t.recordEvent(now, history.ProcessWarm, attempt)
 	}
 	t.storeState(now, state)
+	if t.starts != nil && state.Phase == region.PhaseStarting {
+		t.launchModelled(now, state.Grant)
+	} else if t.starts != nil && state.Phase.IsOpen() { // a collapse may have begun since the fake last looked
+		t.recordProbeResult(now, attempt)
+	}
 }
 
 // changeHangCount freezes (change 1) or resumes (change -1) a fake or inline attempt that has become ready.
@@ -168,9 +183,17 @@ func (t *instanceTracker) changeHangCount(now clock.Instant, grant region.Grant,
 		return
 	}
 	attempt.hangCount += change
-	if isHung := attempt.hangCount > 0; t.table.GetInstance(grant.Instance).IsHung.Swap(isHung) != isHung {
-		t.setServing(grant.Instance, !isHung)
-		t.recordEvent(now, map[bool]history.Kind{true: history.ProcessUnready, false: history.ProcessReady}[isHung], attempt)
+	t.table.GetInstance(grant.Instance).IsHung.Store(attempt.hangCount > 0)
+	t.setServing(now, grant.Instance, attempt.hangCount == 0)
+	t.recordProbeResult(now, attempt)
+}
+
+// recordProbeResult records that a hang or a collapse has begun or ceased to fail the probes of a ready attempt.
+func (t *instanceTracker) recordProbeResult(now clock.Instant, attempt *liveAttempt) {
+	fails := attempt.hangCount > 0 || t.table.Services[t.plan.GetServiceID(attempt.grant.Instance)].FailsProbes.Load()
+	if attempt.isReady && fails != attempt.failsProbes {
+		attempt.failsProbes = fails
+		t.recordEvent(now, map[bool]history.Kind{true: history.ProcessUnready, false: history.ProcessReady}[fails], attempt)
 	}
 }
 
@@ -227,7 +250,10 @@ func (t *instanceTracker) storeState(now clock.Instant, state region.InstanceSta
 	}
 	change := countMembers(t.table.GetState(state.Instance).Phase) - countMembers(state.Phase)
 	t.table.Services[t.plan.GetServiceID(state.Instance)].MissingMembers.Add(change)
-	t.setServing(state.Instance, state.Phase.IsReady() && !t.table.GetInstance(state.Instance).IsHung.Load())
+	if t.starts != nil && state.Phase != region.PhaseStarting {
+		t.starts.EndStart(now, state.Instance, t.plan.GetServiceID(state.Instance), state.Phase.IsReady())
+	}
+	t.setServing(now, state.Instance, state.Phase.IsReady() && !t.table.GetInstance(state.Instance).IsHung.Load())
 	t.table.SetState(state, t.getPlacement(state.Instance).Machine, ipc.Nanoseconds(now))
 }
 

@@ -14,7 +14,6 @@ import (
 	"lumen.example/lumen.git/internal/cluster/hostrecord"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
-	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // tickInterval is the longest delay of a breaker's cut, and of noticing an exit or the end of the run.
@@ -64,6 +63,9 @@ func powerOn(cluster *cluster, config Config, isUntimed bool) (*Drill, error) {
 		d.lookups.StartLoad()
 	}
 	go d.runLoop()
+	if config.Scenario.AffectsStarts() || config.Scenario.Power != nil {
+		d.goroutines.Go(d.sendModelTicks)
+	}
 	d.execute(func() {
 		for _, fault := range config.Scenario.Faults {
 			d.scheduleFaultStep(d.origin, fault.At, func() { d.playFault(&fault) })
@@ -146,10 +148,9 @@ func (d *Drill) runTick() {
 	}
 }
 
-// tripBreaker cuts a domain permanently: nobody resets a breaker during an unattended recovery.
 func (d *Drill) tripBreaker(domain region.DomainID) {
 	d.reportAction("the breaker of domain %s tripped", d.cluster.plan.Domains[domain].Name)
-	d.playFault(&scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain, For: scenario.Never})
+	d.playFault(d.config.Scenario.NewTripCut(domain))
 }
 
 // setTimer runs action in the control loop when delay, which is scenario time, has passed since start.

@@ -132,7 +132,7 @@ func (m *monitor) readMessages() {
 }
 
 func (m *monitor) queueEvents(observed chan struct{}) {
-	m.batches <- eventBatch{slices.Clone(m.events), observed}
+	m.batches <- eventBatch{slices.Clone(m.events), m.now, observed}
 	m.events = m.events[:0]
 }
 
@@ -140,7 +140,11 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 	m.instanceMutex.Lock()
 	defer m.instanceMutex.Unlock()
 	now := clock.Instant(header.Time)
+	m.instances.applyEffects(now)
+	defer m.instances.applyEffects(now)
 	switch header.Kind {
+	case ipc.KindTick:
+		m.now = max(m.now, now)
 	case ipc.KindEvent:
 		event, _, err := history.DecodeEvent(payload)
 		if err != nil {
@@ -153,7 +157,7 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 			m.receivePlanPart(event)
 			return
 		} else if event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady {
-			m.instances.lowerMinReady(event.Service, int(event.Digest))
+			m.instances.lowerMinReady(now, event.Service, int(event.Digest))
 		}
 		m.observeEvent(event)
 	case ipc.KindPhase:
@@ -170,7 +174,7 @@ func (m *monitor) handleMessage(header *ipc.Header, payload []byte) {
 	case ipc.KindLookup:
 		m.observeEvent(history.Event{
 			Time: now, Kind: history.LookupCompleted, Machine: m.instances.getPlacement(header.State.Instance).Machine,
-			Service: header.Service, Lookup: hostrecord.ParseAnswer(clock.Instant(header.SendTime), payload),
+			Generation: header.State.Generation, Service: header.Service, Lookup: hostrecord.ParseAnswer(clock.Instant(header.SendTime), payload),
 		})
 	}
 }

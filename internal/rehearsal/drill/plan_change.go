@@ -57,6 +57,9 @@ func (m *monitor) receivePlanPart(event history.Event) {
 	compiled, err := plan.Decode(encoded)
 	if err == nil {
 		m.instances.followPlan(compiled)
+		if m.instances.starts != nil {
+			m.instances.starts.FollowPlan(event.Time, compiled)
+		}
 		event.Detail, err = rehearsal.DescribePlan(compiled)
 	}
 	if err != nil {

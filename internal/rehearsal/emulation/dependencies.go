@@ -20,6 +20,7 @@ type dependencyTracker struct {
 type serviceDependencies struct {
 	hardEdges              []plan.Edge
 	minReady, servingCount int
+	failsProbes            bool // because of a collapse
 }
 
 // dependency is a service in the whole region, or on one machine.
@@ -56,6 +57,9 @@ func (t *dependencyTracker) followPlan(next *plan.Plan, reused []region.ServiceI
 func (e *Emulator) LowerMinReady(now clock.Instant, id region.ServiceID, count int) {
 	service := &e.dependencies.services[id]
 	service.minReady = min(service.minReady, count)
+	if e.starts != nil {
+		e.starts.LowerMinReady(now, id, count)
+	}
 	e.retryWaiters(now, dependency{service: id})
 }
 
@@ -71,10 +75,16 @@ func (e *Emulator) SetForeign(now clock.Instant, instance region.InstanceID, isR
 	e.updateServingCount(now, instance, wasServing)
 }
 
-func (p *process) isServing() bool { return p.phase.IsReady() && p.hangCount == 0 || p.isForeign }
+// isServing is also true for a process that fails its probes in a collapse: the starts of its dependents only slow down.
+func (p *process) isServing() bool {
+	return (p.phase.IsReady() || p.phase.IsUnready()) && p.hangCount == 0 || p.isForeign
+}
 
 func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing dependency, isMissing bool) {
 	placement := e.GetPlacement(instance)
+	if e.dependencies.services[placement.Service].failsProbes { // nothing can show that the start has finished
+		return dependency{service: placement.Service}, true
+	}
 	isGone := func(id region.InstanceID) bool { return !e.processes.Get(id).isServing() }
 	for _, edge := range e.dependencies.services[placement.Service].hardEdges {
 		if target := &e.dependencies.services[edge.To]; !edge.MachineScope && target.servingCount < target.minReady {
@@ -94,11 +104,17 @@ func (e *Emulator) updateServingCount(now clock.Instant, instance region.Instanc
 	}
 	placement := e.GetPlacement(instance)
 	service := &e.dependencies.services[placement.Service]
+	change := 1
 	if wasServing {
-		service.servingCount--
+		change = -1
+	}
+	service.servingCount += change
+	if e.starts != nil {
+		e.starts.AddReady(now, placement.Service, change)
+	}
+	if wasServing {
 		return
 	}
-	service.servingCount++
 	if service.servingCount >= service.minReady {
 		e.retryWaiters(now, dependency{service: placement.Service})
 	}

@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/truth"
 )
 
 // Config holds an Emulator's inputs and outputs. The outputs must not call the Emulator.
@@ -23,6 +24,10 @@ type Config struct {
 	Record history.Recorder
 	// Report receives each phase after PhaseStarting, after its events. Kill reports nothing.
 	Report func(region.InstanceState)
+	// These are needed only if the scenario has dependencies or capacities. LookUp receives the request of a
+	// starting process to its agent, and NoteFailingProbes each process that a collapse makes fail its probes.
+	LookUp            func(grant region.Grant, dependency region.ServiceID)
+	NoteFailingProbes func(region.Grant)
 }
 
 // Emulator holds the processes of a whole region for a whole run, because quorums span machines and
@@ -39,6 +44,7 @@ type Emulator struct {
 	dependencies          dependencyTracker
 	preparations          []preparation // by instance; empty until the first is launched
 	timers                clock.Queue[timer]
+	starts                *truth.Starts // nil unless the scenario has dependencies or capacities
 }
 
 type process struct {
@@ -52,6 +58,7 @@ type process struct {
 	awaitsDependency bool
 	isForeign        bool  // the normal scheduler runs the instance
 	hangCount        uint8 // of the active hangs
+	isInCollapse     bool  // it fails its probes because its service has collapsed
 }
 
 type timer struct {
@@ -79,6 +86,7 @@ func New(config Config) *Emulator {
 		hosted:            map[region.MachineID][]region.InstanceID{},
 		replacementStarts: map[region.ServiceID]scenario.Start{},
 		memberCounts:      make([]int, len(config.Plan.Services)),
+		starts:            truth.NewStarts(config.Plan, config.Scenario, config.Speed),
 	}
 	e.processes.Extend(len(config.Plan.Instances))
 	e.dependencies.followPlan(config.Plan, nil)
@@ -96,7 +104,9 @@ func (e *Emulator) Launch(now clock.Instant, grant region.Grant) {
 	process.generation = grant.Generation
 	process.launchCount++
 	e.setPhase(now, grant.Instance, region.PhaseStarting, history.ProcessStart)
-	e.setTimer(now, grant.Instance, startFinished, e.delayStart(now, grant.Instance))
+	if duration := e.delayStart(now, grant.Instance); !e.launchModelled(now, grant.Instance, duration) {
+		e.setTimer(now, grant.Instance, startFinished, duration)
+	}
 	if service.StartTimeout > 0 {
 		e.setTimer(now, grant.Instance, startTimedOut, service.StartTimeout)
 	}
@@ -123,6 +133,9 @@ func (e *Emulator) SetPlan(now clock.Instant, next *plan.Plan) {
 	e.processes.Extend(len(next.Instances))
 	e.memberCounts = append(e.memberCounts, make([]int, len(next.Services)-len(e.memberCounts))...)
 	e.dependencies.followPlan(next, reused.Services)
+	if e.starts != nil {
+		e.starts.FollowPlan(now, next)
+	}
 	for machine := range region.MachineID(len(next.Machines)) {
 		for _, id := range e.ListHosted(machine) {
 			if e.processes.Get(id).awaitsDependency {
@@ -167,10 +180,18 @@ func (e *Emulator) GetState(instance region.InstanceID) region.InstanceState {
 }
 
 // GetDeadline returns the time at which Advance next has work, or clock.Never.
-func (e *Emulator) GetDeadline() clock.Instant { return e.timers.GetDeadline() }
+func (e *Emulator) GetDeadline() clock.Instant {
+	if e.starts != nil {
+		return min(e.timers.GetDeadline(), e.starts.GetDeadline())
+	}
+	return e.timers.GetDeadline()
+}
 
 // Advance performs every phase change that is due by now. Their events carry the time now.
 func (e *Emulator) Advance(now clock.Instant) {
+	if e.starts != nil {
+		e.applyEffects(now)
+	}
 	for e.timers.GetDeadline() <= now {
 		expired := e.timers.Pop()
 		switch process := e.processes.Get(expired.instance); {
@@ -185,7 +206,7 @@ func (e *Emulator) Advance(now clock.Instant) {
 			e.reportPhase(now, expired.instance, region.PhaseRunning, history.ProcessWarm)
 		case expired.kind == warmupFinished && process.phase == region.PhaseWarmingUnready:
 			e.reportPhase(now, expired.instance, region.PhaseUnready, history.ProcessWarm)
-		case expired.kind == probesFailed && process.hangCount > 0:
+		case expired.kind == probesFailed && process.failsProbes():
 			e.reportProbeResult(now, expired.instance)
 		}
 	}
@@ -240,7 +261,10 @@ func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase
 	wasServing := process.isServing()
 	process.phase, process.awaitsQuorum, process.awaitsDependency = phase, false, false
 	if !phase.IsOpen() || phase == region.PhaseStarting {
-		process.hangCount = 0
+		process.hangCount, process.isInCollapse = 0, false
+	}
+	if e.starts != nil && phase != region.PhaseStarting {
+		e.starts.EndStart(now, instance, placement.Service, phase.IsReady())
 	}
 	e.updateServingCount(now, instance, wasServing)
 	for _, kind := range kinds {

@@ -28,14 +28,31 @@ func (e *Emulator) Hang(now clock.Instant, instance region.InstanceID) bool {
 	if !process.hasBeenReady() || process.hangCount == math.MaxUint8 {
 		return false
 	}
-	wasServing := process.isServing()
-	process.hangCount++
-	if process.hangCount == 1 {
-		e.updateServingCount(now, instance, wasServing)
+	e.setProbeFailures(now, instance, process.hangCount+1, process.isInCollapse)
+	return true
+}
+
+// setProbeFailures changes the causes for which a process that has become ready fails its probes.
+func (e *Emulator) setProbeFailures(now clock.Instant, instance region.InstanceID, hangCount uint8, isInCollapse bool) {
+	process := e.processes.Get(instance)
+	wasServing, wasFailing := process.isServing(), process.failsProbes()
+	process.hangCount, process.isInCollapse = hangCount, isInCollapse
+	e.updateServingCount(now, instance, wasServing)
+	if isFailing := process.failsProbes(); isFailing && !wasFailing {
 		e.setPhase(now, instance, process.phase, history.ProcessUnready)
 		e.setTimer(now, instance, probesFailed, computeProbeDelay())
+	} else if wasFailing && !isFailing {
+		e.setPhase(now, instance, process.phase, history.ProcessReady)
+		e.reportProbeResult(now, instance)
 	}
-	return true
+}
+
+func (p *process) failsProbes() bool { return p.hangCount > 0 || p.isInCollapse }
+
+// FailsProbes reports whether the process of grant exists, and is frozen or in a collapse that fails probes.
+func (e *Emulator) FailsProbes(grant region.Grant) bool {
+	process := e.processes.Get(grant.Instance)
+	return process.generation == grant.Generation && process.failsProbes()
 }
 
 // computeProbeDelay returns how long an emulated agent takes to notice a hang. A plan has no probes, so
@@ -53,25 +70,17 @@ func (e *Emulator) IsHung(grant region.Grant) bool {
 
 // Resume undoes one Hang, if the process of grant still exists.
 func (e *Emulator) Resume(now clock.Instant, grant region.Grant) {
-	process := e.processes.Get(grant.Instance)
-	if !e.IsHung(grant) {
-		return
-	}
-	wasServing := process.isServing()
-	process.hangCount--
-	if process.hangCount == 0 {
-		e.updateServingCount(now, grant.Instance, wasServing)
-		e.setPhase(now, grant.Instance, process.phase, history.ProcessReady)
-		e.reportProbeResult(now, grant.Instance)
+	if process := e.processes.Get(grant.Instance); e.IsHung(grant) {
+		e.setProbeFailures(now, grant.Instance, process.hangCount-1, process.isInCollapse)
 	}
 }
 
 func (p *process) hasBeenReady() bool { return p.phase.IsOpen() && p.phase != region.PhaseStarting }
 
-// reportProbeResult makes the phase of a process that has been ready agree with whether it hangs.
+// reportProbeResult makes the phase of a process that has been ready agree with its probes.
 func (e *Emulator) reportProbeResult(now clock.Instant, instance region.InstanceID) {
 	process := e.processes.Get(instance)
-	if process.phase.IsReady() == (process.hangCount == 0) {
+	if process.phase.IsReady() != process.failsProbes() {
 		return
 	}
 	opposites := map[region.Phase]region.Phase{

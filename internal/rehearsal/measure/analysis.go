@@ -46,6 +46,7 @@ type idealSchedule struct {
 	replacements    idealReplacements
 	// limitsPreparations is set for the tight bounds, in which preparations count toward service-level start limits.
 	limitsPreparations bool
+	hasUndeclaredEdges bool // layout has them as hard edges
 }
 
 // Analyze finds the startable instances and the lower bound of settled_seconds.
@@ -61,7 +62,7 @@ func cancelPreventedBoots(layout *topology.Topology, actual *scenario.Scenario) 
 		if fault.Action != scenario.PowerCut || fault.For != never {
 			continue
 		}
-		for _, machine := range fault.ListMachines(layout.Manifest) {
+		for _, machine := range actual.ListMachines(&fault, layout.Manifest) {
 			if fault.At <= actual.Boot[machine] {
 				corrected.Boot[machine] = never
 			}
@@ -72,14 +73,16 @@ func cancelPreventedBoots(layout *topology.Topology, actual *scenario.Scenario) 
 
 func newIdealSchedule(layout *topology.Topology, actual *scenario.Scenario) *idealSchedule {
 	actual = cancelPreventedBoots(layout, actual)
+	declaredLayout := layout
+	layout = addUndeclaredEdges(layout, actual)
 	s := &idealSchedule{
 		Analysis: Analysis{Startable: make([]bool, len(layout.ServiceOf)), Reachable: make([]bool, len(layout.Services))},
-		layout:   layout, actual: actual,
+		layout:   layout, actual: actual, hasUndeclaredEdges: layout != declaredLayout,
 		firstReboot: slices.Repeat([]time.Duration{never}, len(layout.Machines)),
 	}
 	for _, fault := range actual.Faults {
 		if fault.Action == scenario.PowerCut {
-			for _, machine := range fault.ListMachines(layout.Manifest) {
+			for _, machine := range actual.ListMachines(&fault, layout.Manifest) {
 				s.firstReboot[machine] = min(s.firstReboot[machine], addTimes(addTimes(fault.At, fault.For), actual.Boot[machine]))
 			}
 		}

@@ -35,6 +35,7 @@ const (
 	blockerShortage
 	blockerQuorum
 	blockerPreparation
+	blockerPrematureStart
 )
 
 // blocker is what keeps an instance from becoming ready until something else does or a fault occurs.
@@ -47,7 +48,7 @@ type blocker struct {
 // unless a fault that has not been played changes that. If any instance can become ready, then one of them has
 // no blocker now, so the search needs no fixed point. It resumes at the last such instance.
 func (t *Tracker) IsComplete() bool {
-	return t.areDeclaredInstancesComplete() && !t.hasDueReplacement()
+	return t.collapsedCount == 0 && t.areDeclaredInstancesComplete() && !t.hasDueReplacement()
 }
 
 func (t *Tracker) areDeclaredInstancesComplete() bool {
@@ -105,7 +106,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			latestBoot = max(latestBoot, boot)
 		}
 	}
-	deadline := max(t.expectedProgress, latestBoot)
+	deadline := max(t.expectedProgress, addTimes(t.resetTime, latestBoot))
 	for _, fault := range t.actual.Faults {
 		deadline = max(deadline, fault.At)
 		if fault.Action == scenario.HangInstance {
@@ -122,6 +123,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
+	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay()))
 	if t.expectedStartCount > 0 {
 		deadline = addTimes(deadline, overdueReactionDelay)
 	}
@@ -274,6 +276,8 @@ func (t *Tracker) describeBlocker(found blocker) string {
 		return t.describeClaims(found)
 	case blockerPreparation:
 		return "its prepare command has not exited, and has no timeout"
+	case blockerPrematureStart:
+		return "it was launched before an undeclared dependency was ready, and has not become ready"
 	case blockerQuorum:
 		return "start_together: its process runs, and its quorum has not formed"
 	default:

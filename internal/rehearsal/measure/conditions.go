@@ -30,7 +30,7 @@ func (s serviceSet) isReady() bool { return s.totalCount > 0 && s.readyCount == 
 
 // visitServiceSets calls visit with each set that a service belongs to.
 func (t *Tracker) visitServiceSets(id region.ServiceID, visit func(*serviceSet)) {
-	if t.layout.Excluded[id] {
+	if t.declaredGraph.Excluded[id] {
 		return
 	}
 	visit(&t.admittedServices)
@@ -55,7 +55,7 @@ func (t *Tracker) evaluateConditions() {
 	t.serving.update(t.admittedServices.isReady() && hasInstances, t.updateTime)
 	t.settled.update(t.progress.Settled, t.updateTime)
 	t.priority0.update(t.priority0Services.isReady(), t.updateTime)
-	t.complete.update(startable > 0 && t.pendingInstances == 0, t.updateTime)
+	t.complete.update(startable > 0 && t.pendingInstances == 0 && t.collapsedCount == 0, t.updateTime)
 }
 
 func (t *Tracker) describeRemainder() string {

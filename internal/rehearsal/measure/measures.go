@@ -27,6 +27,7 @@ type Measures struct {
 	ReplacementsReady  int               `json:"replacements_ready"`
 	Stalls             []Stall           `json:"stalls"`
 	LeftOut            []LeftOut         `json:"left_out"`
+	Totals
 }
 
 // RootCause is a service whose own condition leaves services below min_ready.
@@ -49,6 +50,7 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 	t.now = max(t.now, t.toScenarioTime(now))
 	result := Measures{
 		Bounds:           t.getBounds(),
+		Totals:           t.totals,
 		Reasons:          map[string]string{},
 		ServicesUnserved: len(t.services) - t.progress.ServicesReady,
 		InstancesReady:   t.progress.InstancesReady, InstancesStartable: t.analysis.StartableCount, InstancesDeclared: t.layout.CountRows(),
@@ -114,7 +116,7 @@ func (t *Tracker) listStalls() []Stall {
 }
 
 func (t *Tracker) isUnserved(id region.ServiceID) bool {
-	return t.services[id].readyCount < t.layout.Services[id].MinReady
+	return t.services[id].readyCount < t.layout.Services[id].MinReady || t.services[id].isCollapsed
 }
 
 // listRootCauses groups the unserved services by root cause, the largest group first.
@@ -127,7 +129,7 @@ func (t *Tracker) listRootCauses() []RootCause {
 		if known {
 			return index
 		}
-		if dependency, found := t.findUnmetDependency(id); found && !t.layout.Refused[id] {
+		if dependency, found := t.findUnmetDependency(id); found && !t.layout.Refused[id] && !t.services[id].isCollapsed {
 			index = findCause(dependency)
 		} else {
 			index = len(causes)
@@ -167,8 +169,13 @@ func (t *Tracker) isLocallyReady(service region.ServiceID, machine region.Machin
 
 func (t *Tracker) describeRootCause(serviceID region.ServiceID) string {
 	service := &t.layout.Services[serviceID]
-	if t.layout.Refused[serviceID] {
+	switch {
+	case t.declaredGraph.Refused[serviceID]:
 		return "refused: it is on a cycle of hard dependencies"
+	case t.layout.Refused[serviceID]:
+		return "it is on a cycle of hard dependencies, some of which are undeclared"
+	case t.services[serviceID].isCollapsed:
+		return "it has collapsed under the starts of its dependents"
 	}
 	for id, end := t.layout.GetInstanceRange(serviceID); id < end; id++ {
 		if !t.instances[id].ready {
@@ -187,6 +194,8 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 		return fmt.Sprintf("machine %s never boots", t.layout.Machines[machine].Name)
 	case t.isLost(machine):
 		return fmt.Sprintf("machine %s has a permanent fault", t.layout.Machines[machine].Name)
+	case !t.machines[machine].powered && t.now < t.resetTime:
+		return fmt.Sprintf("machine %s has no power after a breaker trip", t.layout.Machines[machine].Name)
 	case t.findOrder(id) != "":
 		return t.findOrder(id)
 	case start.Duration == never:
@@ -199,6 +208,8 @@ func (t *Tracker) describeUnreadyInstance(id region.InstanceID) string {
 		return fmt.Sprintf("its failed attempts reach max_attempts %d", service.MaxAttempts)
 	case !t.canFormGroup(serviceID, shared):
 		return t.describeGroup(serviceID)
+	case t.instances[id].live && t.instances[id].isPremature:
+		return t.describeBlocker(blocker{kind: blockerPrematureStart})
 	case t.instances[id].live:
 		return "its process runs and is not ready"
 	default:

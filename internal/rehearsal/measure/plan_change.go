@@ -41,6 +41,12 @@ func (t *Tracker) Succeed(
 			next.setState(id, service, layout.MachineOf[id], state)
 		}
 	}
+	next.totals, next.resetTime, next.collapsedCount = t.totals, t.resetTime, t.collapsedCount
+	for id := range region.ServiceID(len(t.services)) {
+		counts := &next.services[id]
+		counts.isCollapsed, counts.collapseCount = t.services[id].isCollapsed, t.services[id].collapseCount
+		next.setServiceCounts(id, counts.readyCount, counts.minReady)
+	}
 	next.serving, next.settled, next.priority0, next.complete = t.serving, t.settled, t.priority0, t.complete
 	next.updateConditions()
 	next.expectProgress(0)

@@ -37,7 +37,7 @@ func (s *idealSchedule) prepareReplacements() {
 		starts: map[region.ServiceID]scenario.Start{},
 	}
 	for _, fault := range s.actual.Faults {
-		for _, machine := range fault.ListMachines(s.layout.Manifest) {
+		for _, machine := range s.actual.ListMachines(&fault, s.layout.Manifest) {
 			s.replacements.hasFault[machine] = true
 		}
 	}

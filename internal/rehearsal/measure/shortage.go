@@ -113,7 +113,9 @@ func (t *Tracker) explainBlocker(id region.InstanceID, found blocker) blocker {
 		if shared := t.findServiceBlocker(t.layout.ServiceOf[id]); shared.kind == blockerDependency { // lost after its launch
 			return shared
 		}
-		if service.StartTogether != manifest.TogetherNone && t.isUnserved(t.layout.ServiceOf[id]) {
+		if t.instances[id].isPremature {
+			found.kind = blockerPrematureStart
+		} else if service.StartTogether != manifest.TogetherNone && t.isUnserved(t.layout.ServiceOf[id]) {
 			found.kind = blockerQuorum
 		}
 		return found

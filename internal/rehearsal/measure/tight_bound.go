@@ -49,7 +49,9 @@ func (g *goal) countOmissions(deadline time.Duration) int {
 
 func (s *idealSchedule) computeBounds() Bounds {
 	extended := *s
-	extended.layout = s.layout.AddUnbreakableEdges()
+	if !s.hasUndeclaredEdges {
+		extended.layout = s.layout.AddUnbreakableEdges()
+	}
 	extended.limitsPreparations = slices.ContainsFunc(s.layout.Order, func(id region.ServiceID) bool { return s.layout.Services[id].Prepare.IsDeclared })
 	if extended.layout != s.layout || extended.limitsPreparations {
 		extended.computeEarliestTimes()
@@ -143,10 +145,10 @@ type faultExposure struct {
 func (s *idealSchedule) findFaultExposure() faultExposure {
 	exposure := faultExposure{make([]bool, len(s.layout.Machines)), make([]bool, len(s.layout.Machines))}
 	for _, fault := range s.actual.Faults {
-		if fault.Action == scenario.SetBudget {
+		if fault.Action.ChangesWatts() {
 			continue
 		}
-		for _, machine := range fault.ListMachines(s.layout.Manifest) {
+		for _, machine := range s.actual.ListMachines(&fault, s.layout.Manifest) {
 			if fault.Action == scenario.PowerCut {
 				exposure.losesPower[machine] = true
 			} else {

@@ -35,6 +35,10 @@ type instanceState struct {
 	isPreparing             bool
 	isStopped               bool // by an order, so that its exit is no failed attempt
 	isExpectedStart         bool // it is starting, and that start counted as progress
+	// isPremature means that its latest process was launched without an undeclared dependency. The exits of such
+	// starts are in prematureExitCount, and not in exitCount.
+	isPremature        bool
+	prematureExitCount uint8
 	// Both are of its latest process.
 	startTime, firstReadyTime time.Duration
 }
@@ -47,6 +51,8 @@ type serviceState struct {
 	lossTime, outageTime time.Duration
 	// Starts that never end hold these shares of max_starts and max_dependent_starts permanently.
 	hungCount, hungDependentCount int
+	isServing, isCollapsed        bool
+	collapseCount                 int
 }
 
 type machineState struct {
@@ -59,14 +65,15 @@ type machineState struct {
 
 // Tracker follows the events of one run. Its times are scenario time.
 type Tracker struct {
-	layout       *topology.Topology
-	actual       *scenario.Scenario
-	analysis     Analysis
-	replacements *idealReplacements
-	getBounds    func() Bounds
-	origin       clock.Instant
-	speed        clock.Speed
-	now          time.Duration
+	layout        *topology.Topology // with the scenario's undeclared dependencies as hard edges
+	declaredGraph *topology.Graph
+	actual        *scenario.Scenario
+	analysis      Analysis
+	replacements  *idealReplacements
+	getBounds     func() Bounds
+	origin        clock.Instant
+	speed         clock.Speed
+	now           time.Duration
 
 	instances []instanceState
 	services  []serviceState
@@ -100,6 +107,10 @@ type Tracker struct {
 	claims        []domainClaims
 	describeOrder OrderDescriber
 	hasEnded      bool // set by Finish
+
+	totals         Totals
+	collapsedCount int
+	resetTime      time.Duration // of the last thermal breaker that has tripped
 }
 
 // NewTracker returns a tracker for a run whose power returns at origin.
@@ -119,7 +130,7 @@ func NewTrackerWithoutTightBounds(layout *topology.Topology, actual *scenario.Sc
 func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
 	ideal := newIdealSchedule(layout, actual)
 	t := &Tracker{
-		layout: layout.Fork(), actual: actual, analysis: ideal.Analysis, replacements: &ideal.replacements, origin: origin, speed: speed,
+		layout: ideal.layout.Fork(), declaredGraph: &layout.Graph, totals: Totals{BreakerTrips: []BreakerTrip{}, Collapses: []Collapse{}}, actual: actual, analysis: ideal.Analysis, replacements: &ideal.replacements, origin: origin, speed: speed,
 		getBounds:  sync.OnceValue(ideal.computeBounds),
 		instances:  make([]instanceState, len(layout.ServiceOf)),
 		services:   make([]serviceState, len(layout.Services)),
@@ -143,8 +154,8 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		t.visitServiceSets(region.ServiceID(id), func(set *serviceSet) { set.totalCount++ })
 	}
 	for _, fault := range actual.Faults {
-		if fault.For == never && fault.Action != scenario.SetBudget && !fault.Action.IsDegradation() {
-			for _, machine := range fault.ListMachines(layout.Manifest) {
+		if fault.For == never && !fault.Action.ChangesWatts() && !fault.Action.IsDegradation() {
+			for _, machine := range actual.ListMachines(&fault, layout.Manifest) {
 				if fault.Action != scenario.PowerCut && t.machines[machine].lossTime == never {
 					t.silencedMachines = append(t.silencedMachines, machine)
 				}
@@ -171,6 +182,7 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.observePreparation(event)
 	case history.StopReceived:
 		id := t.locateInstance(event)
+		t.countStop(&t.instances[id], event.Detail)
 		t.instances[id].isStopped = true
 	case history.MachineBoot:
 		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, true)
@@ -185,7 +197,13 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.budgets[event.Domain] = event.Budget
 		t.expectProgress(0)
 	case history.BreakerTrip:
+		t.countTrip(event.Domain)
 		t.loseDomain(event.Domain)
+	case history.ThermalTrip:
+		t.countTrip(event.Domain)
+		t.resetTime = t.now + scenario.TripDuration
+	case history.CollapseBegin, history.CollapseEnd:
+		t.setCollapsed(event.Service, event.Kind == history.CollapseBegin)
 	case history.NodeFaultBegin:
 		if t.isPermanentFault(scenario.Action(event.Detail), event.Node) {
 			t.lostNodes[event.Node] = true
@@ -201,7 +219,7 @@ func (t *Tracker) Observe(event *history.Event) {
 // loseDomain notes the permanent power cut that follows the trip of a domain's breaker.
 func (t *Tracker) loseDomain(domain region.DomainID) {
 	cut := scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain}
-	for _, machine := range cut.ListMachines(t.layout.Manifest) {
+	for _, machine := range t.actual.ListMachines(&cut, t.layout.Manifest) {
 		t.machines[machine].lossTime = min(t.machines[machine].lossTime, t.now)
 	}
 	for _, node := range cut.ListUnpoweredNodes(t.layout.Manifest) {
@@ -238,24 +256,33 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	switch event.Kind {
 	case history.ProcessStart:
 		next.live, next.starting, next.ready, next.isStopped, next.startTime = true, true, false, false, t.now
+		next.isPremature = t.lacksUndeclaredDependency(event.Service)
 		delay = t.estimateAttempt(service, id)
+		if event.Detail == "" { // a recording marks the processes that it finds running
+			t.totals.AttemptCount++
+		}
 	case history.ProcessReady:
 		if next.starting {
 			next.firstReadyTime = t.now
 		}
-		next.starting, next.ready = false, next.ready || next.live
+		next.starting, next.isPremature, next.ready = false, false, next.ready || next.live
 		delay = service.Warmup
 	case history.ProcessUnready:
 		next.ready = false
 	case history.ProcessExit:
 		next.failureCount = t.countFailuresAfterExit(id)
-		next.exitCount++
+		if next.isPremature {
+			next.prematureExitCount = min(next.prematureExitCount+1, maxUnplannedExits)
+		} else {
+			next.exitCount++
+		}
 		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot
 	}
 	isProgress := next.exitCount-maxUnplannedExits <= t.getStart(id).Failures
 	if !t.analysis.Startable[id] {
 		isProgress = delay != never && int(t.instances[id].exitCount) < t.maxFailureCount+failedAttemptCount
 	}
+	isProgress = isProgress && (!next.isPremature || next.prematureExitCount < maxUnplannedExits)
 	if isProgress {
 		t.expectProgress(delay)
 	}
@@ -306,13 +333,12 @@ func (t *Tracker) setState(id region.InstanceID, serviceID region.ServiceID, mac
 
 func (t *Tracker) setServiceCounts(serviceID region.ServiceID, readyCount, minReady int) {
 	counts := &t.services[serviceID]
-	wasReady := counts.readyCount >= counts.minReady
-	counts.readyCount, counts.minReady = readyCount, minReady
-	serviceChange := setFlag(&wasReady, readyCount >= minReady)
-	t.progress.ServicesReady += serviceChange
-	if serviceChange < 0 {
+	if counts.readyCount >= counts.minReady && readyCount < minReady {
 		counts.outageTime = t.now
 	}
+	counts.readyCount, counts.minReady = readyCount, minReady
+	serviceChange := setFlag(&counts.isServing, readyCount >= minReady && !counts.isCollapsed)
+	t.progress.ServicesReady += serviceChange
 	t.visitServiceSets(serviceID, func(set *serviceSet) { set.readyCount += serviceChange })
 	t.updateConditions()
 }

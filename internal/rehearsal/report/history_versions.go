@@ -29,7 +29,12 @@ func (r *run) followLastPlan() error {
 	r.manifest, r.scenario = declared, nil
 	r.replayEvents = func(observe func(*history.Event)) error {
 		return replayAll(func(event *history.Event) {
-			if original, number := region.SplitOrdinal(event.Index); event.Kind > history.ProcessExit && !event.Kind.IsPreparation() {
+			if original, number := region.SplitOrdinal(event.Index); event.Kind == history.CollapseBegin || event.Kind == history.CollapseEnd {
+				if len(declaration.Ordinals[event.Service]) > 0 {
+					event.Service = serviceIDs[event.Service]
+					observe(event)
+				}
+			} else if event.Kind > history.ProcessExit && event.Kind != history.StopReceived && !event.Kind.IsPreparation() {
 				observe(event)
 			} else if index := indexes[event.Service][original]; index >= 0 {
 				event.Service, event.Index = serviceIDs[event.Service], region.NewReplacementOrdinal(region.InstanceIndex(index), number)

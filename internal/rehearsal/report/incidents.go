@@ -43,8 +43,17 @@ func (l *incidentLog) observeEvent(now time.Duration, event *history.Event, decl
 		description = "ledger fault: " + event.Detail
 	case history.UnexpectedExit:
 		description = "unexpected exit"
-	case history.BreakerTrip:
+	case history.BreakerTrip, history.ThermalTrip:
 		l.addIncident(now, "breaker tripped", declared.Domains[event.Domain].Name)
+		return
+	case history.RatingChanged:
+		l.addIncident(now, "capacity set to "+event.Budget.String()+" watts", declared.Domains[event.Domain].Name)
+		return
+	case history.CollapseBegin:
+		l.addIncident(now, "collapsed", declared.Services[event.Service].Name)
+		return
+	case history.CollapseEnd:
+		l.addIncident(now, "recovered from its collapse", declared.Services[event.Service].Name)
 		return
 	default:
 		return

@@ -158,6 +158,9 @@ func (r *run) buildReport() (*Report, error) {
 	}
 	report := c.finishReport()
 	report.Version, report.Region, report.Kind, report.Speed = Version, r.manifest.Region, r.kind, float64(r.header.Speed)
+	if r.kind == KindLedger {
+		report.Reasons["preemption_count"] = "a recording does not show preemptions"
+	}
 	if isDerived {
 		const reason = "it needs a scenario"
 		report.Reasons["tight_bound_seconds"], report.Reasons["priority0_bound_seconds"] = reason, reason

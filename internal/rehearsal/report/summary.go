@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/terminal"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/planning"
 )
 
@@ -40,7 +41,24 @@ func listEndedStalls(path *planning.CriticalPath, actions []Action) []EndedStall
 
 // composeSummary says which promise was broken, why the recovery took as long as it did, and what is still down.
 func (r *Report) composeSummary() []string {
-	return slices.Concat([]string{}, r.describeViolations(), r.describePresent(), r.describeDuration(), r.describeLowering(), r.describeRemainder())
+	return slices.Concat([]string{}, r.describeViolations(), r.describePresent(), r.describeDuration(), r.describeOverloads(), r.describeLowering(), r.describeRemainder())
+}
+
+func (r *Report) describeOverloads() (sentences []string) {
+	if trips := r.BreakerTrips; len(trips) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Breaker trips: %d, the first in %s after %s.", len(trips), trips[0].Domain, formatSeconds(trips[0].Seconds)))
+	}
+	if len(r.Collapses) > 0 {
+		getDuration := func(collapse measure.Collapse) float64 {
+			return *cmp.Or(collapse.EndSeconds, &r.EndSeconds) - collapse.BeginSeconds
+		}
+		longest := slices.MaxFunc(r.Collapses, func(a, b measure.Collapse) int { return cmp.Compare(getDuration(a), getDuration(b)) })
+		sentences = append(sentences, fmt.Sprintf("Collapses: %d, the longest of %s for %s.", len(r.Collapses), longest.Service, formatSeconds(getDuration(longest))))
+	}
+	if r.PreemptionCount+r.ShedCount > 0 {
+		sentences = append(sentences, fmt.Sprintf("Of %s, %d were preempted and %d shed.", terminal.FormatQuantity(r.AttemptCount, "attempt"), r.PreemptionCount, r.ShedCount))
+	}
+	return sentences
 }
 
 func (r *Report) describeLowering() []string {

@@ -19,6 +19,7 @@ const (
 	PauseAgent       Action = "pause_agent"
 	KillAgent        Action = "kill_agent"
 	SetBudget        Action = "set_budget"
+	SetCapacity      Action = "set_capacity"
 	KillInstance     Action = "kill_instance"
 	HangInstance     Action = "hang_instance"
 	HangDisk         Action = "hang_disk"
@@ -45,6 +46,7 @@ var (
 	ledgerTarget   = targetSyntax{[]Target{TargetNone}, "acts on ledger nodes and takes no machine or domain, nor another target"}
 	regionTarget   = targetSyntax{[]Target{TargetNone, TargetMachine, TargetDomain}, "takes a machine, a domain or no target"}
 	machineTarget  = targetSyntax{[]Target{TargetMachine, TargetDomain}, "needs a machine or a domain"}
+	domainTarget   = targetSyntax{[]Target{TargetDomain}, "needs a domain"}
 	instanceTarget = targetSyntax{[]Target{TargetService, TargetInstance}, "needs a service"}
 	diskTarget     = targetSyntax{
 		[]Target{TargetMachine, TargetDomain, TargetLeader, TargetFollower, TargetAllNodes}, "needs a machine, a domain or nodes",
@@ -63,7 +65,8 @@ var actionSyntaxes = []actionSyntax{
 	{Isolate, machineTarget, ""},
 	{PauseAgent, machineTarget, ""},
 	{KillAgent, machineTarget, ""},
-	{SetBudget, targetSyntax{[]Target{TargetDomain}, "needs a domain"}, "budget_watts"},
+	{SetBudget, domainTarget, "budget_watts"},
+	{SetCapacity, domainTarget, "capacity_watts"},
 	{KillInstance, instanceTarget, ""},
 	{HangInstance, instanceTarget, ""},
 	{HangDisk, diskTarget, ""},
@@ -78,6 +81,9 @@ var actionSyntaxes = []actionSyntax{
 func (a Action) AffectsSystemCalls() bool {
 	return slices.Contains([]Action{HangDisk, SlowDisk, FillDisk, ReadOnlyDisk, SlowLaunch}, a)
 }
+
+// ChangesWatts reports whether the action sets a number of its domain, and affects no host.
+func (a Action) ChangesWatts() bool { return a == SetBudget || a == SetCapacity }
 
 // IsDegradation reports whether the action's hosts keep running, and can still reach most others.
 func (a Action) IsDegradation() bool { return a.AffectsSystemCalls() || a == CutLeader }

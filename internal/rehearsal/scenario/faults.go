@@ -25,7 +25,7 @@ func (l *loader) readFaults(list input.Value) {
 		return
 	}
 	for item := range list.ParseList() {
-		record, ok := item.ParseRecord("at", "action", "for", "machine", "domain", "service", "index", "nodes", "budget_watts", "delay", "manifest")
+		record, ok := item.ParseRecord("at", "action", "for", "machine", "domain", "service", "index", "nodes", "budget_watts", "capacity_watts", "notice", "delay", "manifest")
 		if ok {
 			l.scenario.Faults = append(l.scenario.Faults, l.parseFault(record))
 		}
@@ -38,6 +38,7 @@ func (l *loader) parseFault(record input.Record) Fault {
 		At:       record.Require("at").ParseDuration(0),
 		For:      record.Get("for").ParseDuration(Never),
 		Budget:   record.Get("budget_watts").ParseWatts(0),
+		Notice:   record.Get("notice").ParseDuration(0),
 		Delay:    record.Get("delay").ParseDuration(0),
 		Position: record.Position(),
 	}
@@ -45,6 +46,10 @@ func (l *loader) parseFault(record input.Record) Fault {
 	if index := record.Require("action").ParseChoice(actionNames, -1); index >= 0 {
 		fault.Action = actionSyntaxes[index].action
 		l.checkArguments(record, fault, actionSyntaxes[index])
+	}
+	if fault.Action == SetCapacity {
+		fault.Budget = record.Get("capacity_watts").ParseWatts(0)
+		l.enablePower()
 	}
 	if path := record.Get("manifest"); fault.Action == Apply && path.IsSet() {
 		var err error
@@ -100,6 +105,8 @@ func (l *loader) checkArguments(record input.Record, fault Fault, syntax actionS
 		isSet bool
 	}{
 		{"budget_watts", fault.Budget != 0},
+		{"capacity_watts", record.Get("capacity_watts").IsSet()},
+		{"notice", fault.Notice != 0 && fault.Action != SetCapacity},
 		{"delay", fault.Delay != 0},
 		{"manifest", record.Get("manifest").IsSet()},
 		{"for", fault.For != Never && (fault.Action == KillInstance || fault.Action == Apply)},

@@ -3,6 +3,7 @@ package scenario
 import (
 	"time"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -14,7 +15,7 @@ const (
 )
 
 var (
-	bootColumns     = input.Columns{Required: []string{"machine", "boot_seconds"}}
+	bootColumns     = input.Columns{Required: []string{"machine", "boot_seconds"}, Rare: []string{"domain"}}
 	durationColumns = input.Columns{Required: []string{"service", "index"}, Optional: []string{"seconds", "failures"}, Rare: []string{prepareColumn}}
 )
 
@@ -25,19 +26,24 @@ type loader struct {
 	domainNames  *input.NameIndex
 	machineNames *input.NameIndex
 	serviceNames *input.NameIndex
+	childNames   map[region.DomainID]string // of one child of each domain that has any
 }
 
 // Load reads the YAML or JSON scenario at path and the CSV files that it names, and validates them
 // against declared. The error is an *input.ErrorList with every defect found.
 func Load(path string, declared *manifest.Manifest) (*Scenario, error) {
 	var errors input.ErrorList
-	document, ok := input.ReadDocument(path, &errors, "boot_file", "durations_file", "faults")
+	document, ok := input.ReadDocument(path, &errors, "boot_file", "durations_file", "dependencies_file", "capacities_file", "watts_file", "domains_file", "faults")
 	if !ok {
 		return nil, errors.Err()
 	}
 	l := newLoader(declared)
 	l.readBootTimes(document.Get("boot_file"))
 	l.readDurations(document.Get("durations_file"))
+	l.readDependencies(document.Get("dependencies_file"))
+	l.readCapacities(document.Get("capacities_file"))
+	l.readWatts(document.Get("watts_file"))
+	l.readDomains(document.Get("domains_file"))
 	l.readFaults(document.Get("faults"))
 	if err := errors.Err(); err != nil {
 		return nil, err
@@ -52,9 +58,11 @@ func newLoader(declared *manifest.Manifest) *loader {
 		domainNames:  input.NewNameIndex("domain"),
 		machineNames: input.NewNameIndex("machine"),
 		serviceNames: input.NewNameIndex("service"),
+		childNames:   map[region.DomainID]string{},
 	}
-	for id := range declared.Domains {
-		l.domainNames.Add(declared.Domains[id].Name)
+	for _, domain := range declared.Domains {
+		l.domainNames.Add(domain.Name)
+		l.childNames[domain.Parent] = domain.Name
 	}
 	for id := range declared.Machines {
 		l.machineNames.Add(declared.Machines[id].Name)
@@ -66,15 +74,18 @@ func newLoader(declared *manifest.Manifest) *loader {
 }
 
 func (l *loader) readBootTimes(file input.Value) {
-	lines := make([]int, len(l.scenario.Boot))
+	type bootRow struct {
+		duration time.Duration
+		feed     region.DomainID
+	}
+	rows := uniqueRows[int, bootRow]{}
 	file.ReadTable(bootColumns, func(row input.Record) bool {
-		name, boot := row.Get("machine"), parseSeconds(row.Get("boot_seconds"), 0)
-		switch id, ok := l.machineNames.Resolve(name); {
-		case !ok:
-		case lines[id] == 0:
-			l.scenario.Boot[id], lines[id] = boot, row.Position().Line
-		case l.scenario.Boot[id] != boot:
-			name.Reportf("duplicate row for machine %q conflicts with line %d", l.declared.Machines[id].Name, lines[id])
+		parsed := bootRow{parseSeconds(row.Get("boot_seconds"), 0), l.parseFeed(row.Get("domain"))}
+		if id, isDeclared := l.machineNames.Resolve(row.Get("machine")); isDeclared && rows.add(row, id, parsed, "machine") {
+			l.scenario.Boot[id] = parsed.duration
+			if parsed.feed != region.NoDomain {
+				l.setFeed(row, region.MachineID(id), parsed.feed)
+			}
 		}
 		return true
 	})

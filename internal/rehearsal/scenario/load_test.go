@@ -59,6 +59,10 @@ func TestLoadRejectsInvalidFaults(t *testing.T) {
 		"at: 1s, action: kill_leader, machine: m1":              "takes no machine or domain",
 		"at: 1s, action: set_budget, domain: site":              "missing value for budget_watts",
 		"at: 1s, action: set_budget, budget_watts: 1":           "needs a domain",
+		"at: 1s, action: set_capacity, domain: site":            "missing value for capacity_watts",
+		"at: 1s, action: set_capacity, capacity_watts: 1":       "needs a domain",
+		"at: 1s, action: power_cut, capacity_watts: 1":          "takes no capacity_watts",
+		"at: 1s, action: power_cut, notice: 1s":                 "takes no notice",
 		"at: 1s, action: wipe_follower":                         "needs a follower",
 		"at: 1s, action: hang_disk":                             "needs a machine, a domain or nodes",
 		"at: 1s, action: hang_disk, nodes: follower":            "needs a follower",
@@ -77,7 +81,7 @@ func TestLoadRejectsInvalidFaults(t *testing.T) {
 func TestLoadReportsEveryInvalidRow(t *testing.T) {
 	_, err := loadTexts(t, loadManifest(t), tablesDocument, "m1,1\nm1,1\nM1,2\nm22,1\nm3,-1\n", "dns,2,1\ndns,0,1\ndns,0,2\ndnss,,1s,often\n")
 	inputtest.CheckErrors(t, err,
-		`boot.csv:4: duplicate row for machine "m1" conflicts with line 2`,
+		`boot.csv:4: duplicate row for machine "M1" conflicts with line 2`,
 		`boot.csv:5: unknown machine "m22"; nearest declared machine is "m2"`,
 		`boot.csv:6: invalid boot_seconds "-1"`,
 		"durations.csv:2: index 2 is out of range",

@@ -1,5 +1,5 @@
-// Package scenario reads what really happens in a rehearsal: boot times, true start durations and
-// faults. Ledger nodes and agents never import it.
+// Package scenario reads what really happens in a rehearsal: boot times, true start durations,
+// dependencies, capacities, watts and faults. Ledger nodes and agents never import it.
 package scenario
 
 import (
@@ -24,6 +24,13 @@ type Scenario struct {
 	Boot   []time.Duration // indexed by region.MachineID
 	Starts [][]Start       // indexed by region.ServiceID, then region.InstanceIndex
 	Faults []Fault         // ordered by At, then by declaration
+
+	Dependencies []Dependency
+	Capacities   []Capacity
+	// SlowdownCurve replaces the formula of ComputeRate. No file sets it: it lets tests show that a controller
+	// does not depend on that formula.
+	SlowdownCurve func(ratio float64) float64
+	Power         *Power // nil unless the breakers are thermal
 }
 
 // Start is the true behavior of one instance.
@@ -81,7 +88,8 @@ type Fault struct {
 	Domain  region.DomainID
 	Service region.ServiceID
 	Index   region.InstanceIndex
-	Budget  region.Milliwatts // for SetBudget
+	Budget  region.Milliwatts // for SetBudget, and the rating for SetCapacity
+	Notice  time.Duration     // for SetCapacity
 	// Delay is that of each sync for SlowDisk, and of each execve for SlowLaunch. It is clock time, like the
 	// protocol timeouts that it tests.
 	Delay time.Duration
@@ -112,6 +120,7 @@ func NewDefault(declared *manifest.Manifest) *Scenario {
 func (s *Scenario) WithRealStarts() *Scenario {
 	result := *s
 	result.HasRealStarts, result.Starts = true, make([][]Start, len(s.Starts))
+	result.Dependencies, result.Capacities = nil, nil
 	for id, starts := range s.Starts {
 		result.Starts[id] = make([]Start, len(starts))
 	}

@@ -7,15 +7,19 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// ListMachines returns the machines that the fault's target contains.
-func (f *Fault) ListMachines(declared *manifest.Manifest) []region.MachineID {
+// ListMachines returns the machines that the target of f contains. A power cut follows the true wiring.
+func (s *Scenario) ListMachines(f *Fault, declared *manifest.Manifest) []region.MachineID {
 	if f.Target == TargetMachine {
 		return []region.MachineID{f.Machine}
 	}
 	var machines []region.MachineID
-	for id := range declared.Machines {
-		if f.containsDomain(declared, declared.Machines[id].Domain) {
-			machines = append(machines, region.MachineID(id))
+	for id := range region.MachineID(len(declared.Machines)) {
+		domain := declared.Machines[id].Domain
+		if f.Action == PowerCut {
+			domain = s.Power.GetFeed(id, declared)
+		}
+		if f.containsDomain(declared, domain) {
+			machines = append(machines, id)
 		}
 	}
 	return machines
@@ -66,14 +70,17 @@ func (f *Fault) containsDomain(declared *manifest.Manifest, domain region.Domain
 	return false
 }
 
-// FindBudget returns the budget of domain while the set_budget faults of active last, which are in
-// the order of their beginnings.
-func FindBudget(declared *manifest.Manifest, active []*Fault, domain region.DomainID) region.Milliwatts {
-	budget := declared.Domains[domain].Budget
+// FindWatts returns the watts that hold for the domain of changed, a set_budget or set_capacity fault, while the
+// faults of active last, which are in the order of their beginnings.
+func (s *Scenario) FindWatts(changed *Fault, active []*Fault, declared *manifest.Manifest) region.Milliwatts {
+	watts := declared.Domains[changed.Domain].Budget
+	if changed.Action == SetCapacity {
+		watts = s.Power.GetDomain(changed.Domain, declared).Rating
+	}
 	for _, fault := range active {
-		if fault.Domain == domain {
-			budget = fault.Budget
+		if fault.Action == changed.Action && fault.Domain == changed.Domain {
+			watts = fault.Budget
 		}
 	}
-	return budget
+	return watts
 }

@@ -10,27 +10,29 @@ import (
 	"strings"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-const (
-	documentFileName  = "scenario.yaml"
-	bootFileName      = "boot.csv"
-	durationsFileName = "durations.csv"
-)
+const documentFileName = "scenario.yaml"
 
-// Write stores a scenario of declared as scenario.yaml, boot.csv and durations.csv in directory,
-// which it creates, and returns the path of scenario.yaml. It omits rows that have their defaults.
+// table is the CSV file NAME.csv, which the document names by the key NAME_file.
+type table struct {
+	name  string
+	write func(*bufio.Writer)
+}
+
+// Write stores a scenario of declared as scenario.yaml and its CSV files in directory, which it
+// creates, and returns the path of scenario.yaml. It omits rows that have their defaults.
 // Load returns an equal scenario, except for positions.
 func Write(directory string, declared *manifest.Manifest, played *Scenario) (scenarioPath string, err error) {
 	files := formatter{declared, played}
+	for _, file := range files.listTables() {
+		err = errors.Join(err, input.WriteFile(filepath.Join(directory, file.name+".csv"), file.write))
+	}
 	scenarioPath = filepath.Join(directory, documentFileName)
-	if err := errors.Join(
-		input.WriteFile(filepath.Join(directory, bootFileName), files.writeBootTimes),
-		input.WriteFile(filepath.Join(directory, durationsFileName), files.writeDurations),
-		input.WriteFile(scenarioPath, files.writeDocument),
-	); err != nil {
+	if err := errors.Join(err, input.WriteFile(scenarioPath, files.writeDocument)); err != nil {
 		return "", fmt.Errorf("write scenario: %w", err)
 	}
 	return scenarioPath, nil
@@ -42,8 +44,25 @@ type formatter struct {
 	played   *Scenario
 }
 
+func (f formatter) listTables() []table {
+	tables := []table{{"boot", f.writeBootTimes}, {"durations", f.writeDurations}}
+	if len(f.played.Dependencies) > 0 {
+		tables = append(tables, table{"dependencies", f.writeDependencies})
+	}
+	if len(f.played.Capacities) > 0 {
+		tables = append(tables, table{"capacities", f.writeCapacities})
+	}
+	if f.played.Power != nil {
+		tables = append(tables, table{"watts", f.writeWatts}, table{"domains", f.writeDomains})
+	}
+	return tables
+}
+
 func (f formatter) writeDocument(writer *bufio.Writer) {
-	fmt.Fprintf(writer, "version: %d\nboot_file: %s\ndurations_file: %s\n", input.FormatVersion, bootFileName, durationsFileName)
+	fmt.Fprintf(writer, "version: %d\n", input.FormatVersion)
+	for _, file := range f.listTables() {
+		fmt.Fprintf(writer, "%s_file: %[1]s.csv\n", file.name)
+	}
 	if len(f.played.Faults) > 0 {
 		fmt.Fprint(writer, "faults:\n")
 	}
@@ -65,6 +84,8 @@ func (f formatter) writeDocument(writer *bufio.Writer) {
 		switch fault.Action {
 		case SetBudget:
 			fmt.Fprintf(writer, ", budget_watts: %s", fault.Budget)
+		case SetCapacity:
+			fmt.Fprintf(writer, ", capacity_watts: %s, notice: %s", fault.Budget, input.FormatDuration(fault.Notice))
 		case SlowDisk, SlowLaunch:
 			fmt.Fprintf(writer, ", delay: %s", input.FormatDuration(fault.Delay))
 		case Apply:
@@ -79,10 +100,19 @@ func (f formatter) writeDocument(writer *bufio.Writer) {
 }
 
 func (f formatter) writeBootTimes(writer *bufio.Writer) {
-	fmt.Fprintln(writer, bootColumns.FormatHeader())
+	header, feeds := bootColumns.Required, map[region.MachineID]region.DomainID{}
+	if f.played.Power != nil {
+		header, feeds = bootColumns.ListNames(), f.played.Power.Feeds
+	}
+	fmt.Fprintln(writer, strings.Join(header, ","))
 	for id, boot := range f.played.Boot {
-		if boot != 0 {
-			fmt.Fprintf(writer, "%s,%s\n", f.declared.Machines[id].Name, formatSeconds(boot))
+		cells := []string{f.declared.Machines[id].Name, formatSeconds(boot), ""}
+		feed, hasFeed := feeds[region.MachineID(id)]
+		if hasFeed {
+			cells[2] = f.declared.Domains[feed].Name
+		}
+		if boot != 0 || hasFeed {
+			fmt.Fprintln(writer, strings.Join(cells[:len(header)], ","))
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (s *simulator) receiveUpdate(message *update) {
 			s.preemptProcess(grant)
 		}
 		for _, grant := range message.Stops {
-			s.stopHungProcess(grant)
+			s.stopProcess(grant)
 		}
 	}
 }
@@ -94,6 +94,16 @@ func (s *simulator) preemptProcess(grant region.Grant) {
 			Machine: placement.Machine, Service: placement.Service, Index: s.plan.GetOrdinal(grant.Instance), Generation: grant.Generation,
 		})
 		s.emulator.Preempt(s.now, grant)
+	}
+}
+
+// receiveLookup takes the request of a starting process for a dependency. It is lost while the machine has no agent.
+func (s *simulator) receiveLookup(grant region.Grant, dependency region.ServiceID) {
+	if placement := s.emulator.GetPlacement(grant.Instance); s.machines[placement.Machine].agent.nonce != 0 {
+		s.recordEvent(history.Event{
+			Kind: history.DependencyLookup, Digest: uint64(dependency),
+			Machine: placement.Machine, Service: placement.Service, Index: s.plan.GetOrdinal(grant.Instance), Generation: grant.Generation,
+		})
 	}
 }
 

@@ -14,7 +14,7 @@ const cutLeaderDelay = 3 * time.Second
 // degradeMachines lengthens the starts that a disk or launch fault delays. An agent launches without a
 // record on a full or read-only disk, so those have no effect.
 func (s *simulator) degradeMachines(fault *scenario.Fault) {
-	for _, id := range fault.ListMachines(s.config.Manifest) {
+	for _, id := range s.config.Scenario.ListMachines(fault, s.config.Manifest) {
 		s.emulator.DelayLaunches(id, fault)
 		s.recordEvent(history.Event{Kind: history.AgentFaultBegin, Machine: id, Detail: string(fault.Action)})
 		s.scheduleFaultStep(fault.For, func() {

@@ -14,7 +14,7 @@ import (
 type faultPlayer struct {
 	scheduledCount int                       // beginnings and ends in the event queue
 	waiting        []*scenario.Fault         // they need a leader
-	activeBudgets  []*scenario.Fault         // set_budget faults; a domain's last is in force
+	activeWatts    []*scenario.Fault         // set_budget and set_capacity faults; a domain's last of each is in force
 	slowDisks      map[*node][]time.Duration // the delays of the active slow_disk faults
 	unacknowledged []ledger.Control          // the operator repeats these to each new leader
 }
@@ -38,8 +38,8 @@ func (s *simulator) scheduleFaultStep(delay time.Duration, step func()) {
 
 func (s *simulator) playFault(fault *scenario.Fault) {
 	switch {
-	case fault.Action == scenario.SetBudget:
-		s.playBudgetFault(fault)
+	case fault.Action.ChangesWatts():
+		s.playWattsFault(fault)
 	case fault.Action == scenario.KillInstance || fault.Action == scenario.HangInstance:
 		s.playInstanceFault(fault)
 	case fault.NeedsLeader() && s.cluster.leader == nil:
@@ -59,11 +59,18 @@ func (s *simulator) playMachineFault(fault *scenario.Fault) {
 	for _, id := range fault.ListUnpoweredNodes(s.config.Manifest) {
 		s.playNodeFault(s.cluster.nodes[id-1], fault)
 	}
-	machines := fault.ListMachines(s.config.Manifest)
+	domain, isDomainCut := s.config.Scenario.FindCutDomain(fault)
+	if isDomainCut {
+		s.recordEvent(history.Event{Kind: history.DomainPowerOff, Domain: domain})
+	}
+	machines := s.config.Scenario.ListMachines(fault, s.config.Manifest)
 	for _, id := range machines {
 		s.beginMachineFault(id, fault.Action)
 	}
 	s.scheduleFaultStep(fault.For, func() {
+		if isDomainCut {
+			s.recordEvent(history.Event{Kind: history.DomainPowerOn, Domain: domain})
+		}
 		for _, id := range machines {
 			s.endMachineFault(id, fault.Action)
 		}
@@ -75,7 +82,7 @@ func (s *simulator) playInstanceFault(fault *scenario.Fault) {
 		if grant := s.emulator.GetState(id).Grant; fault.Action == scenario.KillInstance {
 			s.emulator.Crash(s.now, id)
 		} else if s.emulator.Hang(s.now, id) {
-			s.watchHungProcess(grant)
+			s.watchFailingProbes(grant)
 			s.scheduleFaultStep(fault.For, func() { s.emulator.Resume(s.now, grant) })
 		}
 	}
@@ -128,18 +135,23 @@ func (s *simulator) playWaitingFaults() {
 	}
 }
 
-func (s *simulator) playBudgetFault(fault *scenario.Fault) {
-	s.faults.activeBudgets = append(s.faults.activeBudgets, fault)
-	s.requestBudget(fault.Domain)
+func (s *simulator) playWattsFault(fault *scenario.Fault) {
+	s.faults.activeWatts = append(s.faults.activeWatts, fault)
+	s.updateWatts(fault)
 	s.scheduleFaultStep(fault.For, func() {
-		s.faults.activeBudgets = slices.DeleteFunc(s.faults.activeBudgets, func(active *scenario.Fault) bool { return active == fault })
-		s.requestBudget(fault.Domain)
+		s.faults.activeWatts = slices.DeleteFunc(s.faults.activeWatts, func(active *scenario.Fault) bool { return active == fault })
+		s.updateWatts(fault)
 	})
 }
 
-// requestBudget sets the budget of domain to that of its last active fault, or of the manifest.
-func (s *simulator) requestBudget(domain region.DomainID) {
-	change := ledger.NewBudgetControl(domain, scenario.FindBudget(s.config.Manifest, s.faults.activeBudgets, domain))
+// updateWatts sets the budget or the rating that fault changes to that of the last active fault, or to its original value.
+func (s *simulator) updateWatts(fault *scenario.Fault) {
+	domain, watts := fault.Domain, s.config.Scenario.FindWatts(fault, s.faults.activeWatts, s.config.Manifest)
+	if fault.Action == scenario.SetCapacity {
+		s.recordEvent(history.Event{Kind: history.RatingChanged, Domain: domain, Budget: watts})
+		return
+	}
+	change := ledger.NewBudgetControl(domain, watts)
 	s.recordEvent(history.Event{Kind: history.BudgetRequested, Domain: domain, Budget: change.Budget})
 	s.faults.unacknowledged = append(s.faults.unacknowledged, change)
 	s.getReceiver().QueueControl(change)

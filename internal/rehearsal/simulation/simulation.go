@@ -137,6 +137,7 @@ func newSimulator(config Config) *simulator {
 	s.unobserved = pipeline[history.Event]{chunkSize: observerChunkSize, consume: s.observeEvent}
 	s.emulator = emulation.New(emulation.Config{
 		Plan: s.plan, Scenario: config.Scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
+		LookUp: s.receiveLookup, NoteFailingProbes: func(grant region.Grant) { s.scheduleEvent(0, func() { s.watchFailingProbes(grant) }) },
 	})
 	s.startCluster(<-initialLeader)
 	for id := range region.MachineID(len(s.machines)) {
@@ -155,8 +156,12 @@ func (s *simulator) runUntilFinished(ctx context.Context) error {
 		if s.config.ReportProgress != nil {
 			s.config.ReportProgress(elapsed, s.observer.GetProgress())
 		}
+		if s.observer.IsTrippingRepeatedly() {
+			return nil
+		}
 		// A fault that still waits for a leader does not count: none may ever be elected.
-		if s.faults.scheduledCount == 0 && !s.canPlayWaitingFaults() {
+		if s.faults.scheduledCount == 0 && !s.canPlayWaitingFaults() && !s.observer.IsTripDue() {
+			s.observer.NoteProgress(s.emulator.GetProgressTime(s.now))
 			if s.now >= stallDeadline {
 				stallDeadline = s.observer.GetStallDeadline()
 			}
@@ -175,9 +180,11 @@ func (s *simulator) runUntilFinished(ctx context.Context) error {
 
 // advanceClock runs all events up to limit.
 func (s *simulator) advanceClock(limit clock.Instant) {
-	for s.runNextEvent(limit) {
+	for isDone := false; !isDone; isDone = s.now == limit {
+		for end := min(limit, s.observer.GetTripDeadline()); s.runNextEvent(end); {
+		}
+		s.syncObserver()
 	}
-	s.syncObserver()
 }
 
 // runNextEvent reports whether an event was due by limit.
@@ -213,13 +220,11 @@ func (s *simulator) observeEvent(event *history.Event) {
 	}
 }
 
-// syncObserver must precede each use of the observer. A tripped breaker cuts its domain permanently.
+// syncObserver must precede each use of the observer.
 func (s *simulator) syncObserver() {
 	s.unobserved.drain()
-	for _, domain := range s.trippedDomains {
-		s.scheduleFaultStep(0, func() {
-			s.playFault(&scenario.Fault{Action: scenario.PowerCut, Target: scenario.TargetDomain, Domain: domain, For: scenario.Never})
-		})
+	for _, domain := range append(s.trippedDomains, s.observer.Advance(s.now)...) {
+		s.scheduleFaultStep(0, func() { s.playFault(s.config.Scenario.NewTripCut(domain)) })
 	}
 	s.trippedDomains = nil
 }

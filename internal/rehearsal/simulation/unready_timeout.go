@@ -8,19 +8,19 @@ import (
 
 const unreadyPollInterval = time.Second
 
-// watchHungProcess models the agent's timer of unready_timeout, until the hang of grant ends.
-func (s *simulator) watchHungProcess(grant region.Grant) {
-	timeout, machine := s.plan.GetService(grant.Instance).UnreadyTimeout, &s.machines[s.plan.Instances[grant.Instance].Machine]
+// watchFailingProbes models the agent's timer of unready_timeout, until the process of grant passes its probes.
+func (s *simulator) watchFailingProbes(grant region.Grant) {
+	timeout, machine := s.plan.GetService(grant.Instance.Original()).UnreadyTimeout, &s.machines[s.emulator.GetPlacement(grant.Instance).Machine]
 	var elapsed time.Duration
 	var poll func()
 	poll = func() {
-		if timeout == 0 || !s.emulator.IsHung(grant) {
+		if timeout == 0 || !s.emulator.FailsProbes(grant) {
 			return
 		}
 		s.scheduleEvent(unreadyPollInterval, poll)
 		leader := s.cluster.primary
 		if s.emulator.GetState(grant.Instance).Phase.IsReady() || !machine.isConnected || !leader.IsLeading() ||
-			!leader.State().ReadySet().AreHardDependenciesReady(grant.Instance) {
+			!leader.State().ReadySet().AreHardDependenciesReady(grant.Instance.Original()) {
 			return
 		}
 		if elapsed >= timeout && len(machine.agent.Instances) == 0 { // the request must not replace an unacknowledged state
@@ -31,8 +31,12 @@ func (s *simulator) watchHungProcess(grant region.Grant) {
 	poll()
 }
 
-// stopHungProcess obeys a stop order. A frozen process does not handle SIGTERM, so it ends after stop_timeout.
-func (s *simulator) stopHungProcess(grant region.Grant) {
+// stopProcess obeys a stop order. A frozen process does not handle SIGTERM, so it ends after stop_timeout.
+func (s *simulator) stopProcess(grant region.Grant) {
+	if s.emulator.FailsProbes(grant) && !s.emulator.IsHung(grant) {
+		s.emulator.Crash(s.now, grant.Instance)
+		return
+	}
 	s.scheduleFaultStep(s.plan.GetService(grant.Instance).StopTimeout, func() {
 		if s.emulator.GetState(grant.Instance).Grant == grant {
 			s.emulator.Crash(s.now, grant.Instance)

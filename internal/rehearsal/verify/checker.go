@@ -101,6 +101,7 @@ func (c *Checker) checkEvent(event *history.Event) error {
 		c.observePreparation(event)
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
+	case event.Kind >= history.DependencyLookup && event.Kind <= history.DomainPowerOn: // only the measures read these
 	case c.protocol == nil && event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady:
 		c.applyMinReady(event)
 	case c.protocol == nil && event.IsStayOffChange():
@@ -122,7 +123,7 @@ func (c *Checker) Finish() Report { return c.report }
 func (c *Checker) validateEvent(event *history.Event) error {
 	switch event.Kind {
 	case history.ProcessStart, history.ProcessReady, history.ProcessUnready, history.ProcessWarm, history.ProcessExit,
-		history.GrantReceived, history.ReportSent, history.StopReceived, history.ForeignStart, history.ForeignExit:
+		history.GrantReceived, history.ReportSent, history.StopReceived, history.ForeignStart, history.ForeignExit, history.DependencyLookup:
 		return c.validateInstance(event)
 	case history.PreparationStart, history.PreparationExit:
 		if _, number := region.SplitOrdinal(event.Index); number != 0 {
@@ -142,7 +143,14 @@ func (c *Checker) validateEvent(event *history.Event) error {
 	case history.MachineBoot, history.MachinePowerOff, history.AgentFaultBegin, history.AgentFaultEnd, history.RegistrationSent,
 		history.RegistrationAccepted, history.ReportAcknowledged, history.MachineSuspended, history.MachineConfirmed:
 		return validateID("machine", int(event.Machine), len(c.machines))
-	case history.BudgetRequested, history.BudgetCommitted, history.BreakerTrip:
+	case history.CollapseBegin, history.CollapseEnd:
+		return validateID("service", int(event.Service), len(c.services))
+	case history.DomainPowerOff, history.DomainPowerOn:
+		if event.Domain == region.NoDomain {
+			return nil
+		}
+		fallthrough
+	case history.BudgetRequested, history.BudgetCommitted, history.BreakerTrip, history.ThermalTrip, history.RatingChanged:
 		return validateID("domain", int(event.Domain), len(c.domains))
 	case history.UnexpectedExit:
 		if event.Node == 0 {

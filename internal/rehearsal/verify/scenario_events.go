@@ -59,11 +59,12 @@ func (b *environmentBuilder) addFault(fault scenario.Fault) {
 	switch {
 	case fault.Action == scenario.KillInstance || fault.Action == scenario.Apply: // the trace has their effects
 	case fault.Action == scenario.HangInstance: // the trace lacks it, so the instance still counts as ready
+	case fault.Action == scenario.SetCapacity: // it binds no promise
 	case fault.Action == scenario.SetBudget:
 		b.addBudget(begin, fault.Domain)
 		b.addBudget(end, fault.Domain)
 	case fault.Action == scenario.PowerCut:
-		for _, machine := range fault.ListMachines(b.declared) {
+		for _, machine := range b.actual.ListMachines(&fault, b.declared) {
 			// The trace's exit rows give the exact time, which in a drill is a little after begin.
 			b.addEvent(min(begin.Add(recordingDelay), end), history.MachinePowerOff, history.Event{Machine: machine})
 			b.addBoot(end, machine)
@@ -73,7 +74,7 @@ func (b *environmentBuilder) addFault(fault scenario.Fault) {
 		if fault.Action == scenario.SlowLaunch && end != clock.Never { // its last execve, which no check follows, returns that much later
 			end = end.Add(fault.Delay)
 		}
-		for _, machine := range fault.ListMachines(b.declared) {
+		for _, machine := range b.actual.ListMachines(&fault, b.declared) {
 			event := history.Event{Machine: machine, Detail: string(fault.Action)}
 			b.addEvent(begin, history.AgentFaultBegin, event)
 			b.addEvent(end, history.AgentFaultEnd, event)

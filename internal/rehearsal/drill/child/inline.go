@@ -2,9 +2,13 @@ package child
 
 import (
 	"context"
+	"io"
+	"net"
+	"net/netip"
 	"sync"
 	"time"
 
+	"lumen.example/lumen.git/internal/agent/discovery"
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -125,6 +129,7 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 		attempt := fake.Attempt{
 			Pipe: r.link.pipe, Table: r.link.table, Grant: state.Grant, Service: spec.Service,
 			IsOneshot: spec.Type == manifest.TypeOneshot, SleepUntil: func(deadline ipc.Nanoseconds) bool { return sleepUntil(ctx, deadline) },
+			IsModelled: r.link.settings.IsModelled, Lookups: r.link.settings.Lookups[spec.Service], SendRequest: func(request []byte) []byte { return r.sendRequest(ctx, request) },
 		}
 		state.Phase = attempt.FinishStart(phaseTime, timeoutTime)
 		if state.Phase == region.PhaseStarting {
@@ -138,7 +143,7 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 			r.config.Report(state)
 		}
 	}
-	if state.Phase.IsOpen() && r.link.table.GetInstance(state.Instance).IsFaultTarget {
+	if state.Phase.IsOpen() && r.link.mayFailProbes(state.Instance, spec.Service) {
 		if state.Phase == region.PhaseWarming && spec.Warmup == 0 {
 			state.Phase = region.PhaseRunning
 			r.config.Report(state)
@@ -150,6 +155,25 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 		r.config.Report(state)
 	}
 	return state.Phase
+}
+
+// sendRequest returns the response of the runner's own agent, or nil. Unlike that of a fake, it blocks no thread.
+func (r *inlineRunner) sendRequest(ctx context.Context, request []byte) []byte {
+	agent := netip.AddrPortFrom(r.link.settings.Machines[r.config.Machine].Address, discovery.DefaultHTTPPort)
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", agent.String())
+	if err != nil {
+		return nil
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if _, err := connection.Write(request); err != nil {
+		return nil
+	}
+	response, err := io.ReadAll(connection)
+	if err != nil {
+		return nil
+	}
+	return response
 }
 
 func sleepUntil(ctx context.Context, deadline ipc.Nanoseconds) bool {

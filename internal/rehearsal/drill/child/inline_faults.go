@@ -9,14 +9,15 @@ import (
 
 const faultPollInterval = 10 * ipc.Millisecond
 
-// watchFaults reports the rest of an attempt that has become ready and that the scenario may kill or
-// freeze, and returns its last phase. The warmup ends at warmTime.
+// watchFaults reports the rest of an attempt that has become ready and that the scenario may kill,
+// freeze or collapse, and returns its last phase. The warmup ends at warmTime.
 func (r *inlineRunner) watchFaults(ctx context.Context, state region.InstanceState, warmTime ipc.Nanoseconds) region.Phase {
-	probe, truth := r.getSpec(state.Instance).Probe, r.link.table.GetInstance(state.Instance)
+	spec, truth := r.getSpec(state.Instance), r.link.table.GetInstance(state.Instance)
+	probe, service := spec.Probe, &r.link.table.Services[spec.Service]
 	lastSuccess := ipc.ReadClock()
 	for state.Phase.IsOpen() && sleepUntil(ctx, ipc.ReadClock()+faultPollInterval) {
 		now, previous := ipc.ReadClock(), state.Phase
-		if !truth.IsHung.Load() {
+		if !truth.IsHung.Load() && !service.FailsProbes.Load() {
 			lastSuccess = now
 		}
 		isReady := now-lastSuccess <= ipc.Nanoseconds(probe.Interval)*ipc.Nanoseconds(probe.FailureThreshold)

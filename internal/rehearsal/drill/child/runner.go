@@ -41,6 +41,7 @@ func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance
 	command := fake.Command{
 		Name: compiled.FormatInstance(instance), Instance: instance, Service: spec.Service, IsOneshot: spec.Type == manifest.TypeOneshot,
 		AgentAddress: compiled.Machines[machine].Address.As4(), DiscoveryPort: discovery.DefaultHTTPPort,
+		IsModelled: l.settings.IsModelled, Lookups: l.settings.Lookups[spec.Service],
 	}
 	for _, id := range compiled.Services[spec.Service].Dependencies {
 		if edge := compiled.Edges[id]; !edge.Soft && compiled.Services[edge.To].Type != manifest.TypeOneshot {
@@ -48,7 +49,7 @@ func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance
 		}
 	}
 	probe := manifest.NewProbe(manifest.ProbeNotify)
-	if l.table.GetInstance(instance).IsFaultTarget && spec.Type != manifest.TypeOneshot { // only a repeated probe finds a hang
+	if l.mayFailProbes(instance, spec.Service) && spec.Type != manifest.TypeOneshot { // only a repeated probe finds a hang
 		probe = spec.Probe
 		probe.Kind, probe.Command = manifest.ProbeExec, command.BuildProbeArguments(l.settings.Executable)
 	}
@@ -63,6 +64,10 @@ func (l *link) adaptSpec(compiled *plan.Plan, machine region.MachineID, instance
 	if spec.Type.HasOtherSupervisor() {
 		spec.Type = manifest.TypeDaemon // a drill has no other supervisor
 	}
+}
+
+func (l *link) mayFailProbes(instance region.InstanceID, service region.ServiceID) bool {
+	return l.table.GetInstance(instance).IsFaultTarget || l.table.Services[service].MayFailProbes
 }
 
 // openFakeRunner returns the production supervisor, whose commands adaptSpec has replaced by fakes.

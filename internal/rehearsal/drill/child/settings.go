@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
 	"lumen.example/lumen.git/internal/scheduler"
 )
 
@@ -35,7 +36,10 @@ type Settings struct {
 	Speed               clock.Speed
 	Policy              scheduler.Policy
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.
-	IsUntimed       bool
+	IsUntimed bool
+	// IsModelled and Lookups, by service, are those of each fake.Attempt.
+	IsModelled      bool
+	Lookups         map[region.ServiceID][]fake.Dependency
 	NodeDirectories []string // indexed by region.NodeID minus 1
 	NodeAddresses   []netip.Addr
 	Machines        []Machine

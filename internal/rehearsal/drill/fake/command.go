@@ -2,6 +2,7 @@ package fake
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -25,6 +26,9 @@ type Command struct {
 	AgentAddress  [4]byte
 	DiscoveryPort int
 	Dependencies  []Dependency
+	// IsModelled and Lookups are those of its Attempt.
+	IsModelled bool
+	Lookups    []Dependency
 }
 
 // Dependency is a service that a fake looks up.
@@ -51,15 +55,16 @@ func (c Command) BuildArguments(executable string) []string {
 	for _, octet := range c.AgentAddress {
 		arguments = append(arguments, strconv.Itoa(int(octet)))
 	}
-	for _, dependency := range c.Dependencies {
+	arguments = append(arguments, strconv.FormatBool(c.IsModelled), strconv.Itoa(len(c.Dependencies)))
+	for _, dependency := range slices.Concat(c.Dependencies, c.Lookups) {
 		arguments = append(arguments, strconv.Itoa(int(dependency.Service)), dependency.Name)
 	}
 	return arguments
 }
 
-// BuildProbeArguments returns the command line of an exec probe that passes while the fake is ready and not frozen.
+// BuildProbeArguments returns the command line of an exec probe that passes while the fake is ready, and neither frozen nor collapsed.
 func (c Command) BuildProbeArguments(executable string) []string {
-	return []string{executable, probeCommandName, strconv.Itoa(int(c.Instance))}
+	return []string{executable, probeCommandName, strconv.Itoa(int(c.Instance)), strconv.Itoa(int(c.Service))}
 }
 
 // parseArguments is the inverse of BuildArguments.
@@ -71,9 +76,11 @@ func parseArguments(arguments []string) Command {
 	for index, octet := range arguments[7:11] {
 		c.AgentAddress[index] = byte(parseNumber(octet))
 	}
-	for pairs := arguments[11:]; len(pairs) > 0; pairs = pairs[2:] {
+	for pairs := arguments[13:]; len(pairs) > 0; pairs = pairs[2:] {
 		c.Dependencies = append(c.Dependencies, Dependency{region.ServiceID(parseNumber(pairs[0])), pairs[1]})
 	}
+	count := parseNumber(arguments[12])
+	c.IsModelled, c.Dependencies, c.Lookups = arguments[11] == "true", c.Dependencies[:count], c.Dependencies[count:]
 	return c
 }
 

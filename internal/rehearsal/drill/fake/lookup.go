@@ -12,27 +12,34 @@ const notFoundLine = "HTTP/1.0 404 "
 // lookUpDependencies asks the agent for each dependency until it answers, and records every request.
 // It returns false if the drill ends first.
 func lookUpDependencies(attempt *Attempt, command Command) bool {
-	agent := &syscall.SockaddrInet4{Addr: command.AgentAddress, Port: command.DiscoveryPort}
-	buffer := make([]byte, 0, ipc.MaxPayloadBytes)
 	for _, dependency := range command.Dependencies {
-		// 8 instances with the longest machine names fit ipc.MaxPayloadBytes.
-		request := []byte("GET /v1/services/" + dependency.Name + "?limit=8 HTTP/1.0\r\n\r\n")
-		header := ipc.Header{Kind: ipc.KindLookup, State: region.InstanceState{Grant: attempt.Grant}, Service: dependency.Service}
-		for {
-			header.SendTime = ipc.ReadClock()
-			response := sendRequest(agent, request, buffer)
-			body := extractAnswer(response)
-			attempt.Pipe.Send(header, body)
-			// After a plan change the name may be undeclared.
-			if len(body) > 0 || len(response) > len(notFoundLine) && string(response[:len(notFoundLine)]) == notFoundLine {
-				break
-			}
+		for !attempt.lookUp(dependency, "") {
 			if !attempt.SleepUntil(ipc.ReadClock() + retryInterval) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// sendDueLookups sends each of Lookups whose bit is in mask, once and without waiting for the service.
+func (a *Attempt) sendDueLookups(mask uint64) {
+	for index, dependency := range a.Lookups {
+		if mask>>(index%64)&1 != 0 {
+			a.lookUp(dependency, "&wait=0s")
+		}
+	}
+}
+
+// lookUp sends and records one request, and reports whether its answer is final.
+func (a *Attempt) lookUp(dependency Dependency, parameters string) bool {
+	header := ipc.Header{Kind: ipc.KindLookup, State: region.InstanceState{Grant: a.Grant}, Service: dependency.Service, SendTime: ipc.ReadClock()}
+	// 8 instances with the longest machine names fit ipc.MaxPayloadBytes.
+	response := a.SendRequest([]byte("GET /v1/services/" + dependency.Name + "?limit=8" + parameters + " HTTP/1.0\r\n\r\n"))
+	body := extractAnswer(response)
+	a.Pipe.Send(header, body)
+	// After a plan change the name may be undeclared.
+	return len(body) > 0 || len(response) > len(notFoundLine) && string(response[:len(notFoundLine)]) == notFoundLine
 }
 
 // sendRequest appends the response to buffer. It returns nil after any error.

@@ -28,16 +28,17 @@ func init() {
 		case arguments[1] == commandName:
 			syscall.Exit(runProcess(runtimeDirectory, parseArguments(arguments)))
 		case arguments[1] == probeCommandName:
-			syscall.Exit(runProbe(runtimeDirectory, region.InstanceID(parseNumber(arguments[2]))))
+			syscall.Exit(runProbe(runtimeDirectory, region.InstanceID(parseNumber(arguments[2])), parseNumber(arguments[3])))
 		}
 	}
 }
 
-func runProbe(runtimeDirectory string, instance region.InstanceID) (exitStatus int) {
+func runProbe(runtimeDirectory string, instance region.InstanceID, service int) (exitStatus int) {
 	table, err := ipc.OpenTable(runtimeDirectory)
 	exitOnError("map the drill's table", err)
 	generation, _ := syscall.Getenv("LUMEN_GENERATION")
-	if state := table.GetState(instance); int(state.Generation) == parseNumber(generation) && state.Phase.IsReady() && !table.GetInstance(instance).IsHung.Load() {
+	if state := table.GetState(instance); int(state.Generation) == parseNumber(generation) && state.Phase.IsReady() &&
+		!table.GetInstance(instance).IsHung.Load() && !table.Services[service].FailsProbes.Load() {
 		return 0
 	}
 	return 1
@@ -52,10 +53,12 @@ func runProcess(runtimeDirectory string, command Command) (exitStatus int) {
 	table, err := ipc.OpenTable(runtimeDirectory)
 	exitOnError("map the drill's table", err)
 	generation, _ := syscall.Getenv("LUMEN_GENERATION")
+	agent, buffer := &syscall.SockaddrInet4{Addr: command.AgentAddress, Port: command.DiscoveryPort}, make([]byte, 0, ipc.MaxPayloadBytes)
 	attempt := Attempt{
 		Pipe: pipe, Table: table, Service: command.Service, IsOneshot: command.IsOneshot,
 		Grant: region.Grant{Instance: command.Instance, Generation: region.Generation(parseNumber(generation))},
 		PID:   int32(syscall.Getpid()), SleepUntil: pipe.SleepUntil,
+		IsModelled: command.IsModelled, Lookups: command.Lookups, SendRequest: func(request []byte) []byte { return sendRequest(agent, request, buffer) },
 	}
 	attempt.RecordPhase(region.PhaseStarting)
 	startTime := ipc.ReadClock()

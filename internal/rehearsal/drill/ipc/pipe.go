@@ -56,6 +56,8 @@ const (
 	KindResume
 	// KindBarrier lets the drill wait until it has read all earlier messages.
 	KindBarrier
+	// KindTick lets the models of the scenario advance to its time.
+	KindTick
 	// KindWakeUp only ends a blocked read.
 	KindWakeUp
 )

@@ -29,6 +29,9 @@ type Service struct {
 	MissingMembers atomic.Int32
 	IsBlocked      atomic.Bool // a hard dependency is gone
 	IsHeld         atomic.Bool // by a test
+	FailsProbes    atomic.Bool // it has collapsed
+	// MayFailProbes says that FailsProbes can become true. It is constant once a child process exists.
+	MayFailProbes bool
 
 	// The behavior of each replacement, which is constant once one can be launched.
 	ReplacementFailures int32
@@ -52,6 +55,26 @@ type Instance struct {
 	machine           atomic.Uint32 // a plan change may give the row to an instance of another machine
 	IsHung            atomic.Bool
 	IsBlocked         atomic.Bool // a hard dependency with scope: machine is gone
+
+	// These pass on the decisions of the drill's model of true dependencies and capacities.
+	outcome atomic.Uint64 // the generation, above the lowest bit, and whether that start fails
+	// DueLookups has a bit for each of the service's lookups that the start must send, by index modulo 64.
+	DueLookups atomic.Uint64
+}
+
+// SetOutcome lets the start of generation go on, or makes it fail.
+func (i *Instance) SetOutcome(generation region.Generation, fails bool) {
+	outcome := uint64(generation) << 1
+	if fails {
+		outcome |= 1
+	}
+	i.outcome.Store(outcome)
+}
+
+// GetOutcome returns what SetOutcome has stored for generation.
+func (i *Instance) GetOutcome(generation region.Generation) (fails, isDecided bool) {
+	outcome := i.outcome.Load()
+	return outcome&1 != 0, outcome>>1 == uint64(generation)
 }
 
 // GetState returns the latest attempt of instance. It is consistent while that instance sends no message.
