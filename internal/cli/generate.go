@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,9 @@ func newGenerateCommand() *cobra.Command {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "manifest  %s\nscenario  %s\n", manifestPath, scenarioPath)
+			if err == nil && len(options.Errors) > 0 {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "corrected %s\n", filepath.Join(outputDirectory, workload.TruePrefix+filepath.Base(manifestPath)))
+			}
 			return err
 		},
 	}
@@ -44,6 +48,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Faults, "faults", 0, "number of temporary faults in the scenario; 12 include a region-wide power cut (default: from --profile)")
 	flags.BoolVar(&options.UniformPriorities, "uniform-priorities", false, "give every service priority 2")
 	flags.Float64Var(&options.PreparedShare, "prepared-share", 0, "assumed part of each start, from 0 to 1, that a prepare command does")
+	flags.StringSliceVar(&options.Errors, "errors", nil, "`kinds` in which the manifest is wrong, any of "+strings.Join(workload.ListErrors(), ",")+"; adds true-region.yaml")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	command.MarkFlagsMutuallyExclusive("scale", "machines")
 	return command

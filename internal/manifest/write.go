@@ -22,15 +22,21 @@ const (
 // it creates, and returns the path of region.yaml. It omits defaults. Load returns an equal
 // manifest, except for positions.
 func Write(directory string, declared *Manifest) (manifestPath string, err error) {
-	manifestPath = filepath.Join(directory, documentFileName)
-	if err := errors.Join(
-		input.WriteFile(filepath.Join(directory, machinesFileName), declared.writeMachines),
-		input.WriteFile(filepath.Join(directory, instancesFileName), declared.writeInstances),
-		input.WriteFile(manifestPath, declared.writeDocument),
-	); err != nil {
+	if err := input.WriteFile(filepath.Join(directory, instancesFileName), declared.writeInstances); err != nil {
 		return "", fmt.Errorf("write manifest: %w", err)
 	}
-	return manifestPath, nil
+	return filepath.Join(directory, documentFileName), WriteVariant(directory, "", declared)
+}
+
+// WriteVariant stores a manifest that shares the instances.csv of directory. Its other files' names begin with prefix.
+func WriteVariant(directory, prefix string, declared *Manifest) error {
+	if err := errors.Join(
+		input.WriteFile(filepath.Join(directory, prefix+machinesFileName), declared.writeMachines),
+		input.WriteFile(filepath.Join(directory, prefix+documentFileName), func(writer *bufio.Writer) { declared.writeDocument(writer, prefix) }),
+	); err != nil {
+		return fmt.Errorf("write manifest: %w", err)
+	}
+	return nil
 }
 
 // FindOverwrittenPath returns one of paths that Write to directory would change, also through a link, or "".
@@ -49,9 +55,9 @@ func FindOverwrittenPath(directory string, paths []string) string {
 	return ""
 }
 
-func (m *Manifest) writeDocument(writer *bufio.Writer) {
+func (m *Manifest) writeDocument(writer *bufio.Writer, prefix string) {
 	m.writeHeader(writer)
-	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\nservices:\n", machinesFileName, instancesFileName)
+	fmt.Fprintf(writer, "machines_file: %s\ninstances_file: %s\nservices:\n", prefix+machinesFileName, instancesFileName)
 	for id := range m.Services {
 		fmt.Fprint(writer, m.formatService(&m.Services[id]))
 	}

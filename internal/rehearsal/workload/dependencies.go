@@ -127,6 +127,7 @@ func (g *generator) addHardCycles() {
 		for index, from := range candidates[:usedCount] {
 			g.addEdge(from, manifest.Dependency{Service: candidates[(index+1)%length]})
 		}
+		g.hardCycleEdges = append(g.hardCycleEdges, edge{candidates[length-1], candidates[0]})
 		candidates = candidates[usedCount:]
 	}
 }

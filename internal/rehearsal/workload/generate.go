@@ -24,6 +24,7 @@ type generator struct {
 	hostServiceCount int
 	roles            []role // indexed by region.ServiceID
 	edgeCount        int
+	hardCycleEdges   []edge // one of each cycle
 }
 
 // role is a service's position in the dependency graph. It is zero for a per-machine service.
@@ -34,7 +35,7 @@ type role struct {
 
 // Generate returns the region that options select. Equal options give equal results. Every service
 // that no hard cycle refuses or blocks can reach min_ready within the budgets and start limits,
-// except in ShortageProfile and LostMachinesProfile.
+// except in ShortageProfile and LostMachinesProfile. With Options.Errors that holds for its corrected manifest.
 func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	options, err := options.resolveSizes()
 	if err != nil {
@@ -77,5 +78,8 @@ func Generate(options Options) (*manifest.Manifest, *scenario.Scenario, error) {
 	}
 	actual := g.drawScenario()
 	g.addPreparations(actual, options.PreparedShare)
+	if len(options.Errors) > 0 {
+		g.addErrors(actual)
+	}
 	return g.declared, actual, nil
 }

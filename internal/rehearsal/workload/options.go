@@ -43,6 +43,8 @@ type Options struct {
 	UniformPriorities bool
 	// PreparedShare is the part of each start, from 0 to 1, that a prepare does. It changes nothing else.
 	PreparedShare float64
+	// Errors has the kinds of ListErrors in which the manifest differs from the scenario.
+	Errors []string
 }
 
 // resolveSizes derives the sizes that are 0 and validates all of them.
@@ -80,7 +82,7 @@ func (o Options) resolveSizes() (Options, error) {
 				size.name, size.value, size.minimum, size.maximum)
 		}
 	}
-	return o, nil
+	return o, validateErrors(o.Errors)
 }
 
 // deriveServiceCount gives a small region more than its proportion, so that it has every layer.

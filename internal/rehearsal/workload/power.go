@@ -35,7 +35,7 @@ type domainDemand struct {
 // assignBudgets gives each domain the profile's watts per machine, or more if its steady state
 // would otherwise leave no room for its largest start.
 func (g *generator) assignBudgets() {
-	for id, demand := range g.sumDemands() {
+	for id, demand := range sumDemands(g.declared) {
 		perMachine := g.profile.hallBudget
 		if region.DomainID(id) == siteDomain {
 			perMachine = g.profile.siteBudget
@@ -53,29 +53,29 @@ func (g *generator) assignBudgets() {
 	}
 }
 
-func (g *generator) sumDemands() []domainDemand {
-	demands := make([]domainDemand, len(g.declared.Domains))
-	for _, machine := range g.declared.Machines {
+func sumDemands(declared *manifest.Manifest) []domainDemand {
+	demands := make([]domainDemand, len(declared.Domains))
+	for _, machine := range declared.Machines {
 		demand := &demands[machine.Domain]
 		demand.machineCount++
 		demand.steadyWatts += machine.IdleWatts
 		demand.isLeaf = true
 	}
-	for id := range g.declared.Services {
-		service := &g.declared.Services[id]
+	for id := range declared.Services {
+		service := &declared.Services[id]
 		startWatts := service.StartWatts
 		if service.StartTogether != manifest.TogetherNone {
 			startWatts *= region.Milliwatts(len(service.Instances))
 		}
 		for _, instance := range service.Instances {
-			demand := &demands[g.declared.Machines[instance.Machine].Domain]
+			demand := &demands[declared.Machines[instance.Machine].Domain]
 			demand.steadyWatts += service.RunWatts
 			demand.largestStart = max(demand.largestStart, startWatts)
 		}
 	}
 	// A parent's ID is below those of its children.
 	for id := len(demands) - 1; id > int(siteDomain); id-- {
-		parent := &demands[g.declared.Domains[id].Parent]
+		parent := &demands[declared.Domains[id].Parent]
 		parent.machineCount += demands[id].machineCount
 		parent.steadyWatts += demands[id].steadyWatts
 		parent.largestStart = max(parent.largestStart, demands[id].largestStart)

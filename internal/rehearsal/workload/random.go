@@ -11,6 +11,10 @@ type random struct{ *rand.Rand }
 
 func (r random) drawBool(probability float64) bool { return r.Float64() < probability }
 
+func (r random) drawUniform(minimum, maximum float64) float64 {
+	return minimum + r.Float64()*(maximum-minimum)
+}
+
 // drawFactor draws from a log-normal distribution with median 1, clamped to 2.5 sigma.
 func (r random) drawFactor(sigma float64) float64 {
 	return math.Exp(sigma * max(-2.5, min(2.5, r.NormFloat64())))

@@ -23,7 +23,7 @@ func GenerateSmall(seed uint64, sigma float64) (*manifest.Manifest, *scenario.Sc
 	for range 2 + g.IntN(11) {
 		g.addService(g.drawSmallService(), role{})
 	}
-	for id, demand := range g.sumDemands() {
+	for id, demand := range sumDemands(g.declared) {
 		surge := demand.largestStart * drawElement(g.random, []region.Milliwatts{1, 1, 2, 4, 8, 20})
 		g.declared.Domains[id].Budget = demand.steadyWatts + surge + region.Watt
 	}

@@ -10,6 +10,9 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
+// TruePrefix begins the names of the files of the corrected manifest, which a region with errors has.
+const TruePrefix = "true-"
+
 // WriteRegion generates a region and stores it in outputDirectory, which must be absent or empty.
 func WriteRegion(outputDirectory string, options Options) (manifestPath, scenarioPath string, err error) {
 	entries, err := os.ReadDir(outputDirectory)
@@ -25,6 +28,11 @@ func WriteRegion(outputDirectory string, options Options) (manifestPath, scenari
 	}
 	if manifestPath, err = manifest.Write(outputDirectory, declared); err != nil {
 		return "", "", err
+	}
+	if len(options.Errors) > 0 {
+		if err := manifest.WriteVariant(outputDirectory, TruePrefix, correctManifest(declared, actual)); err != nil {
+			return "", "", err
+		}
 	}
 	scenarioPath, err = scenario.Write(outputDirectory, declared, actual)
 	return manifestPath, scenarioPath, err

@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+)
+
+func TestErrorsHaveEveryPattern(t *testing.T) {
+	declared, actual := generateOrFail(t, Options{Seed: 1, Scale: 0.1, HardCycles: 3, Errors: ListErrors()})
+	corrected := correctManifest(declared, actual)
+	declaredLayout, trueLayout := topology.New(declared), topology.New(corrected)
+	counts := map[string]int{}
+	count := func(pattern string, occurs bool) {
+		counts[pattern] += 0
+		if occurs {
+			counts[pattern]++
+		}
+	}
+	isOmitted := func(row scenario.Dependency) bool { return row.Behavior != scenario.BehaviorNone }
+	for _, row := range actual.Dependencies {
+		source, target := &declared.Services[row.Service], &declared.Services[row.Target]
+		count("omitted", isOmitted(row))
+		count("needless", !isOmitted(row))
+		count("exit", row.Behavior == scenario.BehaviorExit)
+		count("hang", row.Behavior == scenario.BehaviorHang)
+		count("without evidence", !row.SendsLookups)
+		count("priority 0 to 4", isOmitted(row) && source.Priority == 0 && target.Priority == 4)
+		count("chain", isOmitted(row) && slices.ContainsFunc(actual.Dependencies, func(next scenario.Dependency) bool { return next.Service == row.Target && isOmitted(next) }))
+		count("soft cycle", isOmitted(row) && slices.Contains(declaredLayout.Soft[row.Target], manifest.Dependency{Service: row.Service, Soft: true}))
+		count("hard cycle", isOmitted(row) && trueLayout.Refused[row.Service] && !declaredLayout.Excluded[row.Service])
+		if row.Behavior == scenario.BehaviorHang && !row.SendsLookups && source.StartTimeout == 0 {
+			t.Errorf("%s hangs without evidence and without a start_timeout", source.Name)
+		}
+	}
+	for _, row := range actual.Capacities {
+		service := &corrected.Services[row.Service]
+		count("failing probes", row.CollapseRatio > 0 && row.FailsProbes)
+		count("passing probes", row.CollapseRatio > 0 && !row.FailsProbes)
+		count("limited path", slices.ContainsFunc(actual.Capacities, func(other scenario.Capacity) bool {
+			return slices.Contains(service.DependsOn, manifest.Dependency{Service: other.Service})
+		}))
+		if expected := int(math.Floor(row.Starts * float64(service.MinReady) / float64(len(service.Instances)))); service.MaxDependentStarts != expected {
+			t.Errorf("max_dependent_starts of %s = %d, expected %d", service.Name, service.MaxDependentStarts, expected)
+		}
+	}
+	for id, watts := range actual.Power.Watts {
+		if factor := float64(watts.Start) / float64(declared.Services[id].StartWatts); factor < 0.599 || factor > 1.501 {
+			t.Errorf("true start_watts of %s are %v times the declared ones", declared.Services[id].Name, factor)
+		}
+	}
+	for id, demand := range sumDemands(corrected) {
+		row := actual.Power.Domains[region.DomainID(id)]
+		count("recharge", row.ExtraWatts > 0)
+		count("faulty meter", row.Meter.Fault != scenario.MeterWorks)
+		if row.Rating != declared.Domains[id].Budget || 10*row.Rating < 11*(demand.steadyWatts+row.ExtraWatts) {
+			t.Errorf("domain %d has %+v for a steady draw of %s and a budget of %s", id, row, demand.steadyWatts, declared.Domains[id].Budget)
+		}
+	}
+	for pattern, occurrenceCount := range counts {
+		if occurrenceCount == 0 {
+			t.Errorf("no error has the pattern %q", pattern)
+		}
+	}
+	hardCount := len(slices.DeleteFunc(slices.Concat(trueLayout.Hard...), func(edge manifest.Dependency) bool { return edge.MachineScope }))
+	if share := float64(counts["omitted"]) / float64(hardCount); share < 0.049 || share > 0.052 || len(actual.Power.Feeds) != 160 {
+		t.Errorf("%v of the hard edges are omitted and %d machines miswired, expected 0.05 and 160", share, len(actual.Power.Feeds))
+	}
+	if loss := actual.Faults[0]; loss.Action != scenario.SetCapacity || 4*loss.Budget != 3*declared.Domains[loss.Domain].Budget {
+		t.Errorf("fault = %+v, expected the loss of a quarter of a capacity", loss)
+	}
+}
+
+// The errors alone make no service unreachable, at any size and in any profile.
+func TestErrorsLeaveTheRegionStartable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		options := Options{
+			Seed: rapid.Uint64().Draw(t, "seed"), Machines: rapid.IntRange(1, 100).Draw(t, "machines"),
+			Profile: rapid.SampledFrom(ListProfiles()).Draw(t, "profile"), HardCycles: rapid.IntRange(0, 3).Draw(t, "hard cycles"),
+		}
+		plain, plainScenario := generateOrFail(t, options)
+		options.Errors = rapid.SliceOfNDistinct(rapid.SampledFrom(ListErrors()), 1, 3, rapid.ID).Draw(t, "errors")
+		declared, actual := generateOrFail(t, options)
+		if _, repeated := generateOrFail(t, options); !reflect.DeepEqual(repeated, actual) {
+			t.Fatal("equal options gave different scenarios")
+		}
+		expected := measure.Analyze(topology.New(plain), plainScenario).Reachable
+		for _, region := range []*manifest.Manifest{declared, correctManifest(declared, actual)} {
+			for id, isReachable := range measure.Analyze(topology.New(region), actual).Reachable {
+				if expected[id] && !isReachable {
+					t.Fatalf("service %s cannot reach min_ready", declared.Services[id].Name)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,40 @@
+# Scenarios that contradict the manifest
+
+**Problem.** A scenario could change only boot times, durations and faults, so every rehearsal assumed that the edges, limits and watts of the manifest are true.
+No scheduler that reacts to a wrong manifest could be measured. `internal/rehearsal/truth` now models [undeclared dependencies, capacities and thermal breakers](../docs/scenario.md#true-dependencies).
+
+## Rates of many starts
+
+At full size one dependency has over 100,000 starting dependents, and its load changes with each of 4M launches and ends.
+
+| option | cost of a change of load | verdict |
+| --- | --- | --- |
+| A timer for each start | Up to 100,000 timers | Not built: 10¹¹ updates in a run. |
+| Stepping all starts each second | None, but 100,000 updates a second, and errors of 1 s | Not built. |
+| A work clock for each dependency | Constant | Not built: the slowest of several dependencies decides, so a start would move between clocks whenever two ratios cross. |
+| A work clock for each dependent service, and a queue of the readings at which its starts finish | One update for each starting service | Built. |
+
+That is still thousands of updates for each change. So a refresh of the rates postpones the next by 50 µs for each starting service, which bounds them to 20,000 a simulated second.
+A small region is exact to well under a millisecond, and 5,000 starting services get a new rate up to 0.25 s late. Loads, collapses and waits are never late.
+
+The curve `1 / ratio²` is only in `Scenario.ComputeRate`, and `Scenario.SlowdownCurve` replaces it.
+
+## One model for simulations and drills
+
+The model takes launches and counts, and returns effects. The emulator applies them directly. In a drill the reader of the pipe runs the model, because only there is the order causal:
+a fake that read the shared table at its launch could see a dependency as missing that its agent already knew to be ready. The fake only polls for its outcome and for the lookups that it must send, at 1% of its elapsed time.
+Time reaches the model as ticks through the same pipe. The breakers are in the observer, which both kinds of run share.
+
+## Where the formulas are silent
+
+- **A run's end.** A slowed start can take hours without an event, and an overloaded breaker can trip long after the region is complete. Ending then would report a false stall, or a false success.
+  A run now goes on while a start does work, for 8 failed attempts in a row, and for the first 3 trips of a breaker. It ends at the tenth trip, since a scheduler without meters repeats the same starts forever.
+- **Exits before a dependency** first counted as a crash loop, so a run could end during the attempt that would have succeeded. They are counted apart. A hung start likewise extends the deadline by its `start_timeout`.
+- **Failing probes** close gates and stop `wait`, but the starts of declared dependents still finish. Otherwise their load could never fall. After a restart for `unready_timeout` it indeed does not: the collapse is then permanent.
+- **An undeclared hard cycle** is not refused, so its services count against `serving_seconds`. The benchmark compares `settled_seconds`.
+- **The bounds** take undeclared edges as hard, and then drop all soft edges, whose waits an early failure can end.
+
+## The generator
+
+The first version gave every leaf a recharge of up to 10% of its budget. The site then ran 5% over its rating, which trips after 120 s, and the recharge repeated after each trip: `true-region.yaml` never served (seed 1, 10 trips).
+The recharge below each parent is now at most the 2% that its breaker tolerates. It can rise once Lumen reads meters. For the same reason the reference still trips when its capacity falls, so its times with `power` are too long, and the ratios too low.
