@@ -25,6 +25,8 @@ func findViolation(importer, imported string, isDirect bool) string {
 		return "the checker must share no decision code with what it checks"
 	case isDirect && isIn(importer, "plan", "ledger", "scheduler", "server/coordinator", "feed") && !isIn(importer, "feed/link") && (imported == "os" || imported == "net"):
 		return "protocol logic does no I/O"
+	case isIn(importer, "agent/fork") && (imported == "os" || imported == "unicode"):
+		return "the wrapper must start before the other packages are initialized"
 	case importer == "lumen.example/lumen.git/client" && strings.HasPrefix(imported, "lumen.example/lumen.git/internal/"):
 		return "the public package stands alone"
 	case strings.HasPrefix(imported, "k8s.io/api/") || strings.HasPrefix(imported, "k8s.io/") && !isIn(importer, "cluster/plansync/kubewatch") && importer != "lumen.example/lumen.git/cmd/lumen":

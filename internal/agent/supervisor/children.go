@@ -8,8 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/agent/fork"
 )
 
 // A childTable starts and reaps the children of this process. It makes the process a subreaper,
@@ -19,7 +22,7 @@ type childTable struct {
 	// may skip an entry of the list if another is removed meanwhile.
 	mutex       sync.Mutex
 	started     map[int]bool    // children that the holder of their handle reaps; the others are orphans
-	programs    []*childProgram // those that a child may still use
+	programs    []*fork.Program // those that a child may still use
 	isSubreaper bool            // false on a kernel without CONFIG_PROC_CHILDREN
 }
 
@@ -36,7 +39,7 @@ var initializeChildren = sync.OnceValue(func() error {
 	if err := checkMarkerLimits(); err != nil {
 		return err
 	}
-	getDescriptorLimits()
+	fork.Initialize()
 	_, err = os.Stat("/proc/thread-self/children")
 	children.isSubreaper = err == nil && unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == nil
 	if children.isSubreaper {
@@ -62,11 +65,11 @@ func (t *childTable) release(pid int) error {
 }
 
 func reapChild(pid int) error {
-	var status unix.WaitStatus
-	if reapedPID, _ := unix.Wait4(pid, &status, unix.WNOHANG, nil); reapedPID != pid {
+	var status syscall.WaitStatus
+	if reapedPID, _ := syscall.Wait4(pid, &status, unix.WNOHANG, nil); reapedPID != pid {
 		return fmt.Errorf("process %d has not exited", pid)
 	}
-	return convertWaitStatus(status)
+	return fork.ConvertWaitStatus(status)
 }
 
 // findOrphans returns the orphans that match, and reaps all that have exited. The result includes

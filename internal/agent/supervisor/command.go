@@ -24,14 +24,11 @@ type command struct {
 	environment    []string
 	directory      string
 	credential     *syscall.Credential // nil for the agent's user
-	extraFile      *os.File            // if set, it becomes extraDescriptor
+	extraFile      *os.File            // if set, it becomes fork.ExtraDescriptor
 	wrappedPath    string              // if set, path is the wrapper, which runs this executable
-	keepsSession   bool                // it is the child of a wrapper, whose session and marker it inherits
 	settingsDigest uint64              // only of a main process
 	launchHooks
 }
-
-const extraDescriptor = 3
 
 func (a *attempt) buildLumenVariables() map[string]string {
 	config := &a.supervisor.config

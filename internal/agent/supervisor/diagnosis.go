@@ -3,9 +3,6 @@ package supervisor
 import (
 	"cmp"
 	"errors"
-	"fmt"
-
-	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
@@ -68,17 +65,6 @@ func (a *attempt) describeExit(hasSucceeded bool) string {
 		description += ", after the agent stopped it"
 	}
 	return description
-}
-
-// convertWaitStatus returns nil for exit status 0.
-func convertWaitStatus(status unix.WaitStatus) error {
-	switch {
-	case status.Signaled():
-		return fmt.Errorf("killed by signal %d (%v)", int(status.Signal()), status.Signal())
-	case status.ExitStatus() != 0:
-		return fmt.Errorf("exit status %d", status.ExitStatus())
-	}
-	return nil
 }
 
 // EmulationInspector is the Inspector of a Runner that starts no processes.

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -84,7 +85,7 @@ func init() {
 func runHolder() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR) // P6
 	_ = os.WriteFile("/proc/self/comm", []byte("lumen-holder"), 0)   // ps would show "exe"
-	inherited, err := net.FileListener(os.NewFile(extraDescriptor, "listener"))
+	inherited, err := net.FileListener(os.NewFile(fork.ExtraDescriptor, "listener"))
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -33,7 +34,7 @@ func (n notifyState) addMessage(message string, now clock.Instant) notifyState {
 		switch name, value, _ := strings.Cut(assignment, "="); {
 		case assignment == "READY=1" && !n.IsReady: // an extension of the start does not apply to the stop
 			n.IsReady, n.ExtendedTo = true, 0
-		case assignment == successAssignment:
+		case assignment == fork.SuccessAssignment:
 			n.HasSucceeded = true
 		case assignment == "STOPPING=1" && n.StoppingAt == 0:
 			n.StoppingAt = now

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -198,7 +199,7 @@ func TestProgramRunsAlthoughItsControlSocketStaysOpen(t *testing.T) {
 		m.reopen()
 		m.Launch(firstGrant)
 		blocked := awaitBlockedExec(m, lease)
-		control, err := unix.PidfdGetfd(int(blocked.pidfd.Fd()), controlDescriptor, 0)
+		control, err := unix.PidfdGetfd(int(blocked.pidfd.Fd()), fork.ControlDescriptor, 0)
 		if err != nil {
 			t.Skipf("cannot copy the control socket: %v", err)
 		}

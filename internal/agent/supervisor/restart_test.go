@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/testsupport"
 )
@@ -91,7 +92,9 @@ func TestTreeWithMoreProcessesThanDescriptorsIsTerminated(t *testing.T) {
 
 	descriptors, err := listNumericEntries("/proc/self/fd")
 	requireSuccess(t, err)
-	limit := getDescriptorLimits().raised
+	fork.Initialize()
+	var limit unix.Rlimit
+	requireSuccess(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
 	requireSuccess(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(len(descriptors) + 50), Max: limit.Max}))
 	defer func() { requireSuccess(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)) }()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/clock"
 )
 
@@ -62,10 +63,7 @@ func (t *childTable) start(ctx context.Context, c command, m marker, output *os.
 		return nil, fmt.Errorf("fork: %w", err)
 	}
 	defer control.Close()
-	if !c.keepsSession {
-		err = markMainProcess(child.pid, m)
-	}
-	if err == nil {
+	if err = markMainProcess(child.pid, m); err == nil {
 		storeDigest(child.pid, c.settingsDigest)
 		child.isExecPending, err = followChild(ctx, c, child.pid, control)
 	}
@@ -97,7 +95,7 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 			parentEnd.Close()
 		}
 	}()
-	var sources [controlDescriptor + 1]int
+	var sources [fork.ControlDescriptor + 1]int
 	for target, file := range [len(sources)]*os.File{input, output, output, c.extraFile, childEnd} {
 		sources[target] = -1
 		if file != nil {
@@ -107,14 +105,17 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 			defer unix.Close(sources[target])
 		}
 	}
-	program, err := newChildProgram(c, sources)
+	program, err := fork.NewProgram(fork.Command{
+		Path: c.path, Directory: c.directory, Arguments: c.arguments, Environment: c.environment,
+		Credential: c.credential, IsWrapper: c.wrappedPath != "", Descriptors: sources,
+	})
 	if err != nil {
 		return nil, nil, err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.programs = append(slices.DeleteFunc(t.programs, (*childProgram).tryRelease), program)
-	pid, pidfd, err := program.fork()
+	t.programs = append(slices.DeleteFunc(t.programs, (*fork.Program).TryRelease), program)
+	pid, pidfd, err := program.Start()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -129,7 +130,7 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isE
 	c.reportPath("working_directory", c.directory)
 	sendPermit(0)
 	for awaitsWrapper, isPermitted := c.wrappedPath != "", false; ; {
-		var message childMessage
+		var message fork.Message
 		_ = control.SetReadDeadline(time.Now().Add(execPollInterval))
 		err := binary.Read(control, binary.NativeEndian, &message)
 		isWaiting := errors.Is(err, os.ErrDeadlineExceeded)
@@ -151,7 +152,7 @@ func followChild(ctx context.Context, c command, pid int, control *os.File) (isE
 			return false, context.Cause(ctx)
 		case isWaiting:
 			continue
-		case awaitsWrapper: // it requests the permits for the command
+		case awaitsWrapper: // its child requests the permits for the command
 			awaitsWrapper = false
 			c.reportPath("executable", c.path)
 			sendPermit(clock.Never)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/agent/fork"
 )
 
 // IN8: a command that has run is no failed launch.
@@ -24,7 +26,7 @@ func TestChildThatProcHidesHasExecuted(t *testing.T) {
 	control, childEnd := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "child")
 	defer control.Close()
 	defer childEnd.Close()
-	requireSuccess(t, binary.Write(childEnd, binary.NativeEndian, childMessage{Stage: stagePermit}))
+	requireSuccess(t, binary.Write(childEnd, binary.NativeEndian, fork.Message{Stage: fork.StagePermit}))
 	requireSuccess(t, unix.Shutdown(pair[1], unix.SHUT_WR))
 	if isExecPending, err := followChild(t.Context(), command{}, hiddenPID, control); isExecPending || err != nil {
 		t.Fatalf("followChild returned %t, %v; expected false, nil", isExecPending, err)
@@ -36,7 +38,6 @@ func runChild(t *testing.T, c command) (string, error) {
 	reader, writer, err := os.Pipe()
 	requireSuccess(t, err)
 	defer reader.Close()
-	c.keepsSession = true
 	child, err := children.start(t.Context(), c, marker{}, writer)
 	writer.Close()
 	if err != nil {
