@@ -219,7 +219,9 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			}
 			probes = a.startProbing(ctx)
 		case <-a.notificationChanged:
-			a.saveNotification()
+			if !a.awaitsReadyVerdict() {
+				a.saveNotification()
+			}
 		case <-a.startReadinessTimer():
 			a.applyVerdict(verdict{failure: errReadinessExpired})
 		case <-warmupEnded:
@@ -278,6 +280,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 				return true
 			}
 			a.applyVerdict(v)
+			a.saveNotification()
 			a.finishRechecks()
 			a.noteDeletedPod()
 			if v.failure != nil && a.followPlanProbe() {

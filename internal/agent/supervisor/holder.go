@@ -201,20 +201,22 @@ func sendLine(connection *net.UnixConn, message any, attachment syscall.Conn) er
 	if err != nil {
 		return err
 	}
+	line = append(line, '\n')
 	if attachment != nil {
 		raw, err := attachment.SyscallConn() // Fd would make the holder's reads block
 		if err != nil {
 			return err
 		}
+		var sentLength int
 		controlErr := raw.Control(func(descriptor uintptr) {
-			_, _, err = connection.WriteMsgUnix(line[:1], unix.UnixRights(int(descriptor)), nil)
+			sentLength, _, err = connection.WriteMsgUnix(line, unix.UnixRights(int(descriptor)), nil)
 		})
-		if err = errors.Join(controlErr, err); err != nil {
+		if err = errors.Join(controlErr, err); err != nil || sentLength == len(line) {
 			return err
 		}
-		line = line[1:]
+		line = line[sentLength:]
 	}
-	_, err = connection.Write(append(line, '\n'))
+	_, err = connection.Write(line)
 	return err
 }
 

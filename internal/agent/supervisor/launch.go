@@ -1,11 +1,11 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -29,9 +29,12 @@ var (
 // that blocks loses its slot after launchSlotDuration.
 func (s *Supervisor) takeLaunchSlot() (release func()) {
 	s.launchSlots <- struct{}{}
-	release = sync.OnceFunc(func() { <-s.launchSlots })
-	time.AfterFunc(launchSlotDuration, release)
-	return release
+	timer := time.AfterFunc(launchSlotDuration, func() { <-s.launchSlots })
+	return func() {
+		if timer.Stop() {
+			<-s.launchSlots
+		}
+	}
 }
 
 // tryLaunch starts the command once directoryUsers have ended, or reports why the grant has closed.
@@ -135,10 +138,8 @@ func (a *attempt) launch(ctx context.Context, directoryUsers []*attempt) error {
 		senders.MainPID, senders.StartTicks = pid, stat.Starttime
 		a.record.Senders, a.record.IsLaunchPending = senders, true
 		a.noteLaunchWait(holderName)
-		if err := a.saveIntent(ctx); err != nil {
-			return err
-		}
-		return a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log)
+		isSaved := a.queueIntent() // the holder then wakes once for both
+		return cmp.Or(a.supervisor.holder.sendOutput(ctx, output.reader, a.paths.log), awaitSignal(ctx, isSaved))
 	}
 	a.tree.main, err = children.start(ctx, mainCommand, a.tree.marker, output.writer)
 	a.record.IsLaunchPending = err == nil && a.tree.main.isExecPending
@@ -168,12 +169,14 @@ func (a *attempt) buildMainCommand(variables map[string]string, notePath func(fi
 	return mainCommand, err
 }
 
-// saveIntent returns once the state holder has the record. Its record of an earlier generation
-// therefore proves that this grant was never launched.
-func (a *attempt) saveIntent(ctx context.Context) error {
+// queueIntent returns a channel that is closed once the state holder has the record. A launch awaits that,
+// so the holder's record of an earlier generation proves that this grant was never launched.
+func (a *attempt) queueIntent() <-chan struct{} {
 	a.startTimers()
-	return awaitSignal(ctx, a.queueRecord())
+	return a.queueRecord()
 }
+
+func (a *attempt) saveIntent(ctx context.Context) error { return awaitSignal(ctx, a.queueIntent()) }
 
 func (a *attempt) startTimers() {
 	a.record.StartedAt = clock.Now()

@@ -101,10 +101,15 @@ func (a *attempt) isInAnnouncedStop() bool {
 	return a.getNotification().StoppingAt != 0 && (!a.record.IsStopWithdrawn || a.tree.mayHaveMembers())
 }
 
+// awaitsReadyVerdict reports whether READY=1 is the only unsaved message of a start. The verdict that it causes saves both in one record.
+func (a *attempt) awaitsReadyVerdict() bool {
+	onlyReady := notifyState{Boot: a.supervisor.boot, Grant: a.grant, IsReady: true}
+	return a.record.Phase == region.PhaseStarting && a.spec.Type == manifest.TypeDaemon && a.record.Notification == notifyState{} && a.getNotification() == onlyReady
+}
+
 // saveNotification lets the messages outlive the state holder that received them.
 func (a *attempt) saveNotification() {
-	if state := a.getNotification(); state != a.record.Notification {
-		a.record.Notification = state
+	if a.getNotification() != a.record.Notification {
 		a.saveRecord()
 	}
 }

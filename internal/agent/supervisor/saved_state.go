@@ -76,6 +76,7 @@ func (s savedState) buildEntry(settings []byte) *heldEntry {
 // queueRecord returns a channel that is closed once the state holder has the record.
 func (a *attempt) queueRecord() <-chan struct{} {
 	a.record.Sequence++
+	a.record.Notification = a.getNotification()
 	state := savedState{record: a.record, grant: heldGrant{
 		Boot: a.supervisor.boot, Grant: a.grant, Senders: a.record.Senders, SuccessPath: a.paths.success, SuccessToken: a.formatSuccessToken(),
 	}}
