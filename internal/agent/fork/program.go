@@ -113,8 +113,18 @@ var getDescriptorLimits = sync.OnceValue(func() (limits descriptorLimits) {
 	return limits
 })
 
-// Initialize lowers RLIMIT_NOFILE for a moment, so it belongs before the process opens many files.
-func Initialize() { getDescriptorLimits() }
+// getTimerSlack returns the timer slack of the first caller's thread. A child would inherit that of the thread which starts it.
+var getTimerSlack = sync.OnceValue(func() uintptr {
+	slack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0) // cannot fail
+	return slack
+})
+
+// Initialize saves the RLIMIT_NOFILE and timer slack that children get. It lowers that limit for a moment, so it belongs
+// before the process opens many files.
+func Initialize() {
+	getDescriptorLimits()
+	getTimerSlack()
+}
 
 // hasCloseRange is false before Linux 5.9. The call fails with EINVAL for an empty range.
 var hasCloseRange = sync.OnceValue(func() bool {
@@ -214,6 +224,7 @@ func NewProgram(c Command) (*Program, error) {
 	}
 	p.addPermitRead()
 	p.addCall(stageSession, syscall.SYS_SETSID)
+	p.addLoop(0, syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, getTimerSlack())
 	if user := c.Credential; user != nil {
 		groups := append([]uint32{0}, user.Groups...)[1:] // never nil
 		p.addCall(stageCredentials, syscall.SYS_SETGROUPS, uintptr(len(groups)), pinAddress(p, unsafe.SliceData(groups)))

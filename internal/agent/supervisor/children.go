@@ -40,6 +40,7 @@ var initializeChildren = sync.OnceValue(func() error {
 		return err
 	}
 	fork.Initialize()
+	slowMonitorThread()
 	_, err = os.Stat("/proc/thread-self/children")
 	children.isSubreaper = err == nil && unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == nil
 	if children.isSubreaper {

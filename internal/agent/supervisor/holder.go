@@ -85,6 +85,7 @@ func init() {
 func runHolder() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR) // P6
 	_ = os.WriteFile("/proc/self/comm", []byte("lumen-holder"), 0)   // ps would show "exe"
+	slowMonitorThread()
 	inherited, err := net.FileListener(os.NewFile(fork.ExtraDescriptor, "listener"))
 	if err != nil {
 		return err
