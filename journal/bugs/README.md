@@ -370,6 +370,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent's stop at the end of an execve used an attempt](agent-121-stopped-agent-forgets-killed-execve.md)
 - [A few late agents stopped all grants and lookups](field-01-late-agents-stop-the-region.md)
 - [A late agent killed programs that had been running for seconds](field-02-running-program-killed.md)
+- [A command's success was lost with a dying state holder](test-success-lost-with-dying-holder.md)
 - [Probes used up a machine's source ports](field-11-probe-sockets.md)
 - [A starved agent withdrew healthy instances](agent-130-starved-agent-withdraws-instance.md)
 - [A test cut the power before a log line that it counted](test-power-cut-precedes-a-log-line.md)

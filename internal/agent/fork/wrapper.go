@@ -151,7 +151,7 @@ func notifySuccess(socketName string) error {
 	hangUp := [2]int32{int32(barrier[0])}                      // a struct pollfd without events
 	for {
 		if count, _, errno := syscall.Syscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&hangUp)), 1, uintptr(unsafe.Pointer(&remaining)), 0, 0, 0); count == 1 {
-			return nil
+			return syscall.Connect(socket, address) // the death of the socket's last owner closes the barrier too
 		} else if errno != syscall.EINTR {
 			return syscall.ETIMEDOUT
 		}

@@ -5,9 +5,11 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -115,4 +117,26 @@ func TestHolderAcceptsMessagesOnlyFromProcessesOfTheGrant(t *testing.T) {
 			t.Errorf("IsReady = %t after READY=1 from user %d for a grant of user 101000", actual, userID)
 		}
 	}
+}
+
+// IN8. The holder dies with the wrapper's messages unread, which closes the barrier as its answer does.
+func TestSuccessOutlastsAHolderThatDiesBeforeReadingIt(t *testing.T) {
+	t.Parallel()
+	spec := newShellSpec("echo $PPID >wrapper; echo $$ >command; until test -e release; do sleep 0.01; done")
+	spec.Type = manifest.TypeOneshot
+	m := launchOne(t, spec)
+	wrapper, command := m.openPIDFile("wrapper"), m.openPIDFile("command")
+	m.closeSupervisor()
+	marked, err := scanMarkers()
+	requireSuccess(t, err)
+	holders, err := openHolders(marked, m.identity)
+	requireSuccess(t, err)
+	defer closeProcesses(holders)
+	signalProcesses(holders, unix.SIGSTOP)
+	m.createFile("release")
+	<-command.exited
+	time.Sleep(fork.SuccessTimeout / 4)
+	killProcesses(t.Context(), holders)
+	<-wrapper.exited
+	m.reopenExpecting(region.PhaseCompleted)
 }
