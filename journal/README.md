@@ -25,6 +25,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Reading manifests and scenarios](input-readers.md)
 - [Bounding the cost of bad input](input-limits.md)
 - [Importers](importers.md)
+- [A pod's readiness without the kubelet](kubelet-probes.md)
 - [The commands of imported services](imported-commands.md)
 - [Choosing the soft edges to break](cycle-breaking.md)
 - [Ranking single points of failure](single-points.md)

@@ -135,6 +135,7 @@ func formatProbe(probe Probe) string {
 	fields.addDuration("timeout", cmp.Or(probe.Timeout, defaults.Timeout), defaults.Timeout)
 	fields.addDuration("interval", cmp.Or(probe.Interval, defaults.Interval), defaults.Interval)
 	fields.addInteger("failure_threshold", cmp.Or(probe.FailureThreshold, defaults.FailureThreshold), defaults.FailureThreshold)
+	probe.addFields(&fields)
 	var revisions fieldList
 	for _, name := range slices.Sorted(maps.Keys(probe.Revisions)) {
 		revisions.add(input.FormatString(name), cmp.Or(formatProbe(probe.Revisions[name]), "{}"))

@@ -11,9 +11,9 @@ import (
 
 var (
 	probeKinds        = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
-	probeOptionKeys   = []string{"port", "timeout", "interval", "failure_threshold"}
+	probeOptionKeys   = slices.Concat(networkOptionKeys, []string{"timeout", "interval", "failure_threshold", "also"})
 	probeKeys         = slices.Concat(probeKinds, probeOptionKeys, []string{"revisions"})
-	revisionProbeKeys = slices.Concat([]string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC)}, probeOptionKeys)
+	revisionProbeKeys = slices.Concat(networkKinds, probeOptionKeys)
 	booleanNames      = []string{"false", "true"}
 )
 
@@ -98,7 +98,8 @@ func parseProbe(value input.Value, keys []string, isTCPByDefault bool) Probe {
 		probe.Running = argument.ParseDuration(0)
 	}
 	probe.Port = parsePort(record.Get("port"), 0)
-	if probe.Port != 0 && !slices.Contains([]ProbeKind{ProbeTCP, ProbeHTTP, ProbeGRPC}, probe.Kind) {
+	probe.NetworkOptions = parseNetworkOptions(record, probe.Kind)
+	if probe.Port != 0 && !slices.Contains(networkKinds, string(probe.Kind)) {
 		record.Get("port").Reportf("probe has a port, which needs tcp, http or grpc")
 	}
 	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)

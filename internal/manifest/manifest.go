@@ -217,6 +217,7 @@ type Probe struct {
 	Timeout          time.Duration `json:"timeout_ns"`
 	Interval         time.Duration `json:"interval_ns"`
 	FailureThreshold int           `json:"failure_threshold"`
+	NetworkOptions
 	// Revisions has the probes that replace this one for gated callers, by the value of their RevisionVariable.
 	Revisions map[string]Probe `json:"revisions,omitempty"`
 }

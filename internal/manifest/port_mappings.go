@@ -43,9 +43,18 @@ func (p PortMappings) findPort(port uint16, isContainerPort bool) uint16 {
 func mapProbePorts(service *Service, merged *mergedService) {
 	probe, placements := &service.Launch.Probe, merged.imported.Placements
 	if service.Type == TypeExternal && probe.Port != 0 && !merged.record.Get("probe").IsSet() {
-		probe.Port = cmp.Or(selectMappedPort(placements, func(pod Placement) (from, to uint16) {
-			return probe.Port, pod.PortMappings.FindHostPort(probe.Port)
-		}), probe.Port)
+		setHostPort := func(check *Probe) {
+			if !check.Address.IsValid() {
+				check.Port = cmp.Or(selectMappedPort(placements, func(pod Placement) (from, to uint16) {
+					return check.Port, pod.PortMappings.FindHostPort(check.Port)
+				}), check.Port)
+			}
+		}
+		setHostPort(probe)
+		probe.Also = slices.Clone(probe.Also)
+		for index := range probe.Also {
+			setHostPort(&probe.Also[index])
+		}
 	}
 	if service.Type != TypeGated {
 		return

@@ -45,6 +45,14 @@ func drawProbe(t *rapid.T) Probe {
 	switch probe.Kind {
 	case ProbeHTTP:
 		probe.Target = "/ready?full=1"
+		if rapid.Bool().Draw(t, "options") {
+			startup := NewProbe(ProbeTCP)
+			startup.Port, startup.IsOnce, startup.InitialDelay = 81, true, inputtest.DrawDuration(t, 0)
+			probe.NetworkOptions = NetworkOptions{
+				Address: netip.IPv6Loopback(), SuccessDuration: inputtest.DrawDuration(t, 0), Also: []Probe{startup},
+				UsesTLS: true, IsLikeKubelet: true, Headers: map[string]string{"X-Empty": "", "X-Token": "a: {b}, #c"},
+			}
+		}
 	case ProbeGRPC:
 		probe.Target = rapid.SampledFrom([]string{"", "orders.v1"}).Draw(t, "target")
 	case ProbeExec:

@@ -69,19 +69,30 @@ func CheckHTTP(ctx context.Context, endpoint netip.AddrPort, timeout time.Durati
 	}
 	request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Go-http-client/1.1\r\nConnection: close\r\n\r\n", target.RequestURI(), target.Host)
 	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, _ io.Writer) error {
-		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // that would read the whole body
-		for err == nil && response.StatusCode/100 == 1 && response.StatusCode != http.StatusSwitchingProtocols {
-			response, err = http.ReadResponse(reader, nil) //nolint:bodyclose // as above
-		}
+		response, err := readFinalResponse(reader) //nolint:bodyclose // that would read the whole body
 		if err != nil {
 			return err
 		}
-		if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
-			err = fmt.Errorf("%s returned HTTP status %d", endpoint, response.StatusCode)
-		}
-		if response.StatusCode >= http.StatusInternalServerError { // the body of a client error often repeats path
-			return &OutputError{err, ReadOutput(response.Body)}
-		}
-		return err
+		return checkStatus(endpoint, response)
 	})
+}
+
+// readFinalResponse skips the informational ones.
+func readFinalResponse(reader *bufio.Reader) (*http.Response, error) {
+	for {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil || response.StatusCode/100 != 1 || response.StatusCode == http.StatusSwitchingProtocols {
+			return response, err
+		}
+	}
+}
+
+func checkStatus(endpoint netip.AddrPort, response *http.Response) (err error) {
+	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusBadRequest {
+		err = fmt.Errorf("%s returned HTTP status %d", endpoint, response.StatusCode)
+	}
+	if response.StatusCode >= http.StatusInternalServerError { // the body of a client error often repeats path
+		return &OutputError{err, ReadOutput(response.Body)}
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
@@ -61,7 +62,8 @@ type attempt struct {
 	notificationChanged chan struct{}
 	auxiliary           *auxiliarySlot
 
-	gated gatedState
+	gated    gatedState
+	sequence probe.Sequence // only the goroutine that probes uses it
 
 	barrierOnce   sync.Once // see holdListenerUnits
 	listenerUnits []string  // only a shutdown sets and reads them
@@ -115,6 +117,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		preemptionRequested: newLatch(),
 		finished:            newLatch(),
 		gated:               newGatedState(r, spec),
+		sequence:            probe.Sequence{History: r.getProbeHistory()},
 		record:              r,
 		tree:                processTree{marker: s.buildMarker(r.getGrant())},
 	}

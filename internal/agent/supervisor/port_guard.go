@@ -26,7 +26,7 @@ func (a *attempt) getEndpoint() netip.AddrPort {
 }
 
 func (a *attempt) getProbeEndpoint() netip.AddrPort {
-	return netip.AddrPortFrom(a.getEndpoint().Addr(), cmp.Or(a.spec.Probe.Port, a.getEndpoint().Port()))
+	return netip.AddrPortFrom(cmp.Or(a.spec.Probe.Address, a.getEndpoint().Addr()), cmp.Or(a.spec.Probe.Port, a.getEndpoint().Port()))
 }
 
 // listEndpoints returns the instance's endpoint and that of its probe, as far as they have a port.

@@ -9,6 +9,7 @@ import (
 
 	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
@@ -190,12 +191,8 @@ func (a *attempt) runDeclaredProbe(ctx context.Context) error {
 	switch settings.Kind {
 	case manifest.ProbeExec:
 		return a.runExecProbe(ctx)
-	case manifest.ProbeTCP:
-		return probe.CheckTCP(ctx, address, settings.Timeout)
-	case manifest.ProbeHTTP:
-		return probe.CheckHTTP(ctx, address, settings.Timeout, settings.Target)
-	case manifest.ProbeGRPC:
-		return probe.CheckGRPC(ctx, address, settings.Timeout, settings.Target)
+	case manifest.ProbeTCP, manifest.ProbeHTTP, manifest.ProbeGRPC:
+		return a.sequence.Check(ctx, a.getEndpoint(), settings)
 	case manifest.ProbeNotify, manifest.ProbeRunning:
 		if !a.record.IsStopWithdrawn {
 			return nil
@@ -214,4 +211,16 @@ func startTimer(deadline clock.Instant) <-chan time.Time {
 		return nil
 	}
 	return time.After(deadline.Sub(clock.Now()))
+}
+
+// getProbeHistory tells an observation, which has no generation, and a grant without a record from a known start.
+func (r *record) getProbeHistory() probe.History {
+	switch {
+	case r.Phase.IsReady():
+		return probe.WasReady
+	case r.WasReady || r.Generation == 0 || r.Phase == region.PhaseAdopted:
+		return probe.MayBeReady
+	default:
+		return probe.IsStarting
+	}
 }

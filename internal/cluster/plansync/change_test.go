@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
 	"lumen.example/lumen.git/client"
@@ -220,7 +222,7 @@ func TestWatchedClusterEqualsANewlyListedOne(t *testing.T) {
 		}
 		for _, c := range []testCluster{listed, relisted} {
 			c.ReplaceItems(kubernetes.KindPod, slices.Collect(maps.Values(items)))
-			if difference := cmp.Diff(importServices(c), importServices(watched)); difference != "" {
+			if difference := cmp.Diff(importServices(c), importServices(watched), cmpopts.EquateComparable(netip.Addr{})); difference != "" {
 				t.Fatalf("services (- listed, + watched):\n%s", difference)
 			}
 		}

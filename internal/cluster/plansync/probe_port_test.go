@@ -15,9 +15,9 @@ func TestProbeHasThePortOfTheProbedAddress(t *testing.T) {
 	)
 	for name, test := range map[string]struct{ kind, ports, keys, expected string }{
 		"static":                        {"Node", mapped, "", "http 8001"},
-		"static with another host port": {"Node", `[{"containerPort": 8080}, {"containerPort": 9090, "hostPort": 9001}]`, "", "http 8080"},
-		"static on a loopback address":  {"Node", `[{"containerPort": 8080, "hostPort": 8001, "hostIP": "127.0.0.1"}]`, "", "http 8080"},
-		"static with a UDP host port":   {"Node", `[{"containerPort": 8080, "hostPort": 8001, "protocol": "UDP"}]`, "", "http 8080"},
+		"static with another host port": {"Node", `[{"containerPort": 8080}, {"containerPort": 9090, "hostPort": 9001}]`, "", "exec 0"},
+		"static on a loopback address":  {"Node", `[{"containerPort": 8080, "hostPort": 8001, "hostIP": "127.0.0.1"}]`, "", "exec 0"},
+		"static with a UDP host port":   {"Node", `[{"containerPort": 8080, "hostPort": 8001, "protocol": "UDP"}]`, "", "exec 0"},
 		"static with a base probe":      {"Node", mapped, "probe: {tcp: true}", "tcp 0"},
 		"external in the base file":     {"ReplicaSet", mapped, "type: external", "http 8001"},
 		"gated":                         {"ReplicaSet", mapped, "", "http 8080"},

@@ -30,17 +30,7 @@ func (c *Cluster) addGatedService(imported *manifest.Import, found *workload, na
 	probe.Revisions = found.revisionProbes
 	service.Launch.Probe = probe
 	if found.probe.loss != "" {
-		outcome := "is ready once its port accepts a connection"
-		if probe.Kind == manifest.ProbeDefault {
-			outcome = "counts as ready 1s after its grant"
-		}
-		imported.AddNotef(found.position, "%s %s, because %s", service.Name, outcome, found.probe.loss)
-	}
-	if found.probe.hasOthers {
-		imported.AddNotef(found.position, "%s is probed only at port %d, although several containers have a readiness probe; the base file can give it another probe", service.Name, probe.Port)
-	}
-	if found.hasSidecarProbe {
-		imported.AddNotef(found.position, "%s is probed without the readiness probe of its sidecar in initContainers; the base file can give it another probe", service.Name)
+		imported.AddNotef(found.position, "%s %s, because %s", service.Name, describeProbeLoss(probe), found.probe.loss)
 	}
 	if count := found.otherProbeCount; count > 0 {
 		imported.SetAsidef(found.position, "%d of %d pods of %s declare another readiness probe than the one that applies to all", count, len(found.placements), service.Name)

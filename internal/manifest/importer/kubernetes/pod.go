@@ -44,8 +44,6 @@ type podTemplate struct {
 	revision    string // with which the pod calls lumen wait
 	isStatic    bool
 	hasOrdinals bool
-	// hasSidecarProbe means that an init container has a readiness probe, which probe omits.
-	hasSidecarProbe bool
 	// isCaller means that it has the init container of the admission policy.
 	isCaller     bool
 	callerPorts  manifest.HostPorts // as in manifest.Placement
@@ -134,17 +132,14 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	replace, claims := chooseReplacePolicy(object, controller.Kind)
 	isStatic, portMappings := controller.Kind == string(KindNode), listPortMappings(object)
 	findProbedPort := func(containerPort uint16) uint16 { return containerPort }
-	if isStatic && findCalledService(object) == "" { // the agent knows only the machine's address
-		// Without a probe, a pod that has no such host port would count as ready.
-		findProbedPort = func(containerPort uint16) uint16 {
-			return cmp.Or(portMappings.FindHostPort(containerPort), containerPort)
-		}
+	if isStatic && findCalledService(object) == "" && !object.Spec.HostNetwork { // the agent knows only the machine's address
+		findProbedPort = portMappings.FindHostPort
 	}
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
 			probe: translateProbe(object, findProbedPort), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
-			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace, hasSidecarProbe: hasSidecarProbe(object),
+			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),

@@ -3,7 +3,9 @@ package kubernetes
 import (
 	"cmp"
 	"encoding/json"
+	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -11,12 +13,23 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
+// This file follows the kubelet's rules for a pod's readiness, so that no probe passes before the pod is ready (journal/kubelet-probes.md).
+
+// The API server's defaults.
+const defaultTimeoutSeconds, defaultPeriodSeconds, defaultFailureThreshold = 1, 10, 3
+
+// maxProbeDuration bounds the durations of an export that no API server has validated.
+const maxProbeDuration = 24 * time.Hour
+
 type container struct {
-	Ports          []declaredPort
-	ReadinessProbe *struct {
-		HTTPGet, TCPSocket, GRPC *probeAction
-		TimeoutSeconds           int32
-	}
+	Ports                        []declaredPort
+	ReadinessProbe, StartupProbe *declaredProbe
+}
+
+type declaredProbe struct {
+	HTTPGet, TCPSocket, GRPC                           *probeAction
+	InitialDelaySeconds, TimeoutSeconds, PeriodSeconds int32
+	SuccessThreshold, FailureThreshold                 int32
 }
 
 type declaredPort struct {
@@ -33,7 +46,7 @@ func (p declaredPort) isReachable() bool {
 type probeAction struct {
 	Port                        json.RawMessage // a number or a name
 	Host, Path, Scheme, Service string
-	HTTPHeaders                 []struct{}
+	HTTPHeaders                 []struct{ Name, Value string }
 }
 
 // resolvePort returns 0 for a port that the container does not name.
@@ -49,78 +62,198 @@ func (c *container) resolvePort(reference json.RawMessage) (number uint16) {
 	return number
 }
 
-// podProbe is the part of a manifest.Probe that a pod declares.
+// podProbe is comparable, so that the pods of one revision share it.
 type podProbe struct {
-	kind    manifest.ProbeKind
-	target  string
-	port    uint16
-	timeout time.Duration
-	// loss says how the probe is weaker than what Kubernetes checks.
+	encoded string // a manifest.Probe in JSON
+	// loss names the conditions of the pod's readiness that the probe lacks.
 	loss string
-	// hasOthers means that further containers have a readiness probe.
-	hasOthers bool
 }
 
 func (p podProbe) buildProbe() manifest.Probe {
-	probe := manifest.NewProbe(p.kind)
-	probe.Target, probe.Port, probe.Timeout = p.target, p.port, max(probe.Timeout, p.timeout)
+	probe := manifest.NewProbe(manifest.ProbeDefault)
+	_ = json.Unmarshal([]byte(p.encoded), &probe) // fails only for the zero podProbe, which is the default
 	return probe
 }
 
-// translateProbe returns the first readiness probe that an agent can run. Without one, it tries the first TCP port.
-// findProbedPort returns the port at which an agent probes containerPort.
-func translateProbe(object *Object, findProbedPort func(containerPort uint16) uint16) (probe podProbe) {
-	containers := object.Spec.Containers
-	var unreachablePorts []uint16
-	for index, c := range containers {
-		declared := c.ReadinessProbe
-		if declared == nil {
-			continue
-		}
-		action := cmp.Or(declared.HTTPGet, declared.GRPC, declared.TCPSocket)
-		if action == nil || c.resolvePort(action.Port) == 0 {
-			probe.loss = "its readiness probe runs a command, or names no port"
-			continue
-		}
-		if !isPodAddress(object, action.Host) {
-			probe.loss, unreachablePorts = "its readiness probe names another host than the pod's address", append(unreachablePorts, c.resolvePort(action.Port))
-			continue
-		}
-		probe.hasOthers = probe.loss != "" || slices.ContainsFunc(containers[index+1:], func(other container) bool { return other.ReadinessProbe != nil })
-		probe.loss = ""
-		probe.kind, probe.port, probe.timeout = manifest.ProbeTCP, findProbedPort(c.resolvePort(action.Port)), min(time.Duration(declared.TimeoutSeconds)*time.Second, time.Hour)
-		switch {
-		case action == declared.GRPC:
-			probe.kind, probe.target = manifest.ProbeGRPC, action.Service
-		case action == declared.TCPSocket:
-		case action.Scheme == "HTTPS" || len(action.HTTPHeaders) > 0 || !manifest.IsValidProbePath("/"+strings.TrimPrefix(action.Path, "/")):
-			probe.loss = "its readiness probe needs HTTPS or headers, or has an invalid path"
-		default:
-			probe.kind, probe.target = manifest.ProbeHTTP, "/"+strings.TrimPrefix(action.Path, "/")
-		}
-		return probe
+// describeProbeLoss takes the probe of a podProbe with a loss.
+func describeProbeLoss(probe manifest.Probe) string {
+	switch {
+	case probe.Kind == manifest.ProbeDefault:
+		return "counts as ready 1s after its grant"
+	case probe.Kind == manifest.ProbeExec:
+		return "stays unready"
+	case probe.Kind == manifest.ProbeTCP && len(probe.Also) == 0:
+		return "is ready once its port accepts a connection"
+	default:
+		return "can pass its probe before the pod is ready"
 	}
-	for _, c := range containers {
-		for _, port := range c.Ports {
-			if number := findProbedPort(port.ContainerPort); number != 0 && cmp.Or(port.Protocol, "TCP") == "TCP" && !slices.Contains(unreachablePorts, port.ContainerPort) {
-				return podProbe{kind: manifest.ProbeTCP, port: number, loss: probe.loss}
+}
+
+// probeTranslator collects the checks of one pod.
+type probeTranslator struct {
+	object *Object
+	// findProbedPort returns the port at which an agent reaches containerPort, or 0.
+	findProbedPort func(containerPort uint16) uint16
+
+	readinessChecks, startupChecks []manifest.Probe
+	containerPorts                 []uint16
+	skippedPorts                   []uint16 // they may listen only at another host
+	hasUnreachableProbe            bool     // for lack of a host port
+	interval                       time.Duration
+	failureThreshold               int
+	loss                           string
+}
+
+// translateProbe makes the first readiness probe that an agent can run the probe, and adds all others and the startup probes to it.
+// Without one, it tries the first TCP port.
+func translateProbe(object *Object, findProbedPort func(containerPort uint16) uint16) podProbe {
+	defaults := manifest.NewProbe(manifest.ProbeDefault)
+	t := probeTranslator{object: object, findProbedPort: findProbedPort, interval: defaults.Interval, failureThreshold: defaults.FailureThreshold}
+	for index := range object.Spec.Containers {
+		t.addContainer(&object.Spec.Containers[index])
+	}
+	fallback := manifest.NewProbe(manifest.ProbeTCP)
+	if len(t.readinessChecks) == 0 && !t.hasUnreachableProbe {
+		fallback.Port = t.findFallbackPort()
+	}
+	for index := range object.Spec.InitContainers { // Kubernetes allows probes only in a sidecar
+		t.addProbes(&object.Spec.InitContainers[index].container)
+	}
+	if fallback.Port != 0 { // a sidecar is ready before the other containers begin, so its probe does not replace this one
+		t.readinessChecks = append(t.readinessChecks, fallback)
+	}
+	if len(object.Spec.ReadinessGates) > 0 {
+		t.addLoss("only the API server knows its readinessGates")
+	}
+	probe := t.selectMainProbe()
+	if probe.Kind != manifest.ProbeDefault && probe.UsesPort() {
+		probe.Interval, probe.FailureThreshold = t.interval, t.failureThreshold
+		probe.Also = slices.Concat(t.readinessChecks[min(1, len(t.readinessChecks)):], t.startupChecks)
+	}
+	if len(probe.Also) > manifest.MaxAlsoCount {
+		probe.Also = probe.Also[:manifest.MaxAlsoCount]
+		t.addLoss("it has too many probes")
+	}
+	encoded, _ := json.Marshal(probe) // no field can fail
+	return podProbe{string(encoded), t.loss}
+}
+
+func (t *probeTranslator) addLoss(cause string) {
+	if !strings.Contains(t.loss, cause) {
+		t.loss = strings.TrimPrefix(t.loss+", and "+cause, ", and ")
+	}
+}
+
+func (t *probeTranslator) addContainer(c *container) {
+	for _, port := range c.Ports {
+		if cmp.Or(port.Protocol, "TCP") == "TCP" && port.ContainerPort != 0 {
+			t.containerPorts = append(t.containerPorts, port.ContainerPort)
+		}
+	}
+	t.addProbes(c)
+}
+
+func (t *probeTranslator) addProbes(c *container) {
+	if check, isTranslated := t.translateCheck(c, c.ReadinessProbe, "readiness"); isTranslated {
+		period := convertSeconds(c.ReadinessProbe.PeriodSeconds, defaultPeriodSeconds)
+		check.SuccessDuration = period * min(time.Duration(max(c.ReadinessProbe.SuccessThreshold, 1)-1), maxProbeDuration/period)
+		t.interval = min(t.interval, period)
+		t.failureThreshold = min(t.failureThreshold, cmp.Or(int(max(c.ReadinessProbe.FailureThreshold, 0)), defaultFailureThreshold))
+		t.readinessChecks = append(t.readinessChecks, check)
+	}
+	if check, isTranslated := t.translateCheck(c, c.StartupProbe, "startup"); isTranslated {
+		check.IsOnce = true
+		t.startupChecks = append(t.startupChecks, check)
+	}
+}
+
+// findFallbackPort returns the probed port of the first TCP port that has one, or 0.
+func (t *probeTranslator) findFallbackPort() uint16 {
+	for _, port := range t.containerPorts {
+		if t.findProbedPort(port) != 0 && !slices.Contains(t.skippedPorts, port) {
+			return t.findProbedPort(port)
+		}
+	}
+	return 0
+}
+
+// selectMainProbe never lets another program at the machine's address, or the lack of a probe, make a pod ready that cannot be reached.
+func (t *probeTranslator) selectMainProbe() manifest.Probe {
+	probe := manifest.NewProbe(manifest.ProbeTCP)
+	switch {
+	case len(t.readinessChecks) > 0:
+		return t.readinessChecks[0]
+	case t.hasUnreachableProbe || len(t.startupChecks) == 0 && slices.ContainsFunc(t.containerPorts, func(port uint16) bool { return t.findProbedPort(port) == 0 }):
+		probe.Kind, probe.Command, t.loss = manifest.ProbeExec, []string{"false"}, "the port of its probe has no hostPort; declare one, or give it a probe in the base file"
+	case len(t.startupChecks) > 0:
+		probe.Address, probe.Port = t.startupChecks[0].Address, t.startupChecks[0].Port
+	default:
+		probe.Kind, t.loss = manifest.ProbeDefault, cmp.Or(t.loss, "it has no readiness probe and no TCP port")
+	}
+	return probe
+}
+
+// translateCheck records the loss if an agent cannot run declared, which may be nil.
+func (t *probeTranslator) translateCheck(c *container, declared *declaredProbe, purpose string) (check manifest.Probe, isTranslated bool) {
+	if declared == nil {
+		return check, false
+	}
+	recordLoss := func(cause string) (manifest.Probe, bool) {
+		t.addLoss("its " + purpose + " probe " + cause)
+		return check, false
+	}
+	action := cmp.Or(declared.HTTPGet, declared.GRPC, declared.TCPSocket)
+	if action == nil || c.resolvePort(action.Port) == 0 {
+		return recordLoss("runs a command, or names no port")
+	}
+	check = manifest.NewProbe(manifest.ProbeTCP)
+	check.Port, check.Timeout, check.InitialDelay = c.resolvePort(action.Port), convertSeconds(declared.TimeoutSeconds, defaultTimeoutSeconds), convertSeconds(declared.InitialDelaySeconds, 0)
+	address, err := netip.ParseAddr(strings.Replace(action.Host, "localhost", "127.0.0.1", 1))
+	switch {
+	case action.Host == "" || err == nil && t.isPodAddress(address):
+		if t.findProbedPort(check.Port) == 0 {
+			t.hasUnreachableProbe = true
+			return recordLoss("has no hostPort")
+		}
+		check.Port = t.findProbedPort(check.Port)
+	case err != nil || !manifest.IsValidProbeAddress(address):
+		t.skippedPorts = append(t.skippedPorts, check.Port)
+		return recordLoss("names a host that is no IP address")
+	default: // the kubelet also connects from the host's network
+		check.Address = address
+	}
+	switch action {
+	case declared.GRPC:
+		check.Kind, check.Target = manifest.ProbeGRPC, action.Service
+	case declared.HTTPGet:
+		check.Kind, check.Target, check.UsesTLS, check.IsLikeKubelet = manifest.ProbeHTTP, convertPath(action.Path), action.Scheme == "HTTPS", true
+		for _, header := range action.HTTPHeaders {
+			if !manifest.IsValidProbeHeader(header.Name, header.Value) {
+				return recordLoss("has an invalid header")
 			}
+			if check.Headers == nil {
+				check.Headers = map[string]string{}
+			}
+			name := http.CanonicalHeaderKey(header.Name)
+			check.Headers[name] = strings.TrimPrefix(check.Headers[name]+", "+header.Value, ", ")
 		}
 	}
-	return podProbe{loss: cmp.Or(probe.loss, "it has no readiness probe and no TCP port")}
+	return check, true
 }
 
-func hasSidecarProbe(object *Object) bool {
-	for _, c := range object.Spec.InitContainers {
-		if c.ReadinessProbe != nil {
-			return true
-		}
+// convertPath escapes a path that is not valid in a URL, as the kubelet does.
+func convertPath(path string) string {
+	if path = "/" + strings.TrimPrefix(path, "/"); manifest.IsValidProbePath(path) {
+		return path
 	}
-	return false
+	return (&url.URL{Path: path}).EscapedPath()
 }
 
-// isPodAddress reports whether the host of a probe is the address at which an agent probes the pod.
-func isPodAddress(object *Object, host string) bool {
-	address, err := netip.ParseAddr(host)
-	return host == "" || object.Spec.HostNetwork && err == nil && !address.IsLoopback() && host == cmp.Or(object.Status.HostIP, host)
+func convertSeconds(seconds, defaultSeconds int32) time.Duration {
+	return min(time.Duration(cmp.Or(max(seconds, 0), defaultSeconds))*time.Second, maxProbeDuration)
+}
+
+// isPodAddress reports whether address is the one at which an agent probes the pod anyway. It differs between the pods of a workload.
+func (t *probeTranslator) isPodAddress(address netip.Addr) bool {
+	return t.object.Spec.HostNetwork && !address.IsLoopback() && address.String() == cmp.Or(t.object.Status.HostIP, address.String())
 }

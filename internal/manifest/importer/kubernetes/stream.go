@@ -40,10 +40,10 @@ type Object struct {
 			Name    string
 			Command []string
 			Env     []struct{ Name, Value string }
-			// Kubernetes allows one only in a sidecar, which has restartPolicy Always.
-			ReadinessProbe *struct{}
+			container
 		}
-		NodeSelector struct {
+		ReadinessGates []struct{}
+		NodeSelector   struct {
 			Hostname string `json:"kubernetes.io/hostname"`
 		}
 		Volumes []map[string]any
