@@ -37,3 +37,21 @@ until `lumen start` was considered; stopping them and granting them again needs 
 900 simulated seeds with controls and handovers passed on their first run, so the mutations in `internal/simulation/mutation` are the evidence that
 those seeds can fail.
 Each of the five fails its unit test, and four fail within the first 101 seeds. `gate_before_watermark` survived 500 seeds; the runner's default of 2,000 has not been tried.
+
+## Controls that stay lost
+
+These were examined on paper, and not built.
+
+**Fences, `stay-off`, waivers, a lowered `min_ready` and raised budgets after `lumen recover`.** Each permits a start, so it may be carried only if the source is the ledger's last state. Carrying them was tried, and caused a duplicate (`repair/71`).
+
+| evidence that the source is current | flaw |
+| --- | --- |
+| The highest index that the agents hold | They keep it in memory, so after the outage that calls for a recovery there is none. Syncing it on every machine costs a write for each entry. |
+| A fenced machine does not answer the survey | It may have returned after the backup, and be cut off now. That is what a fence attests, and silence does not. |
+| The operator passes a flag | That is the same attestation as repeating the commands, without looking at each. |
+
+A stop only restricts, so it needs no such proof. That of a removed instance is carried, since it cannot be repeated.
+
+**`ledger/100`: a boot that first registers after a stop and an outage.** The ledger must know whether that boot preceded the stop. The agent could report its uptime, and one below the ledger time since the stop proves a later boot.
+But ledger time stands still while all nodes are down, so a higher uptime proves nothing: after a planned outage of an hour, every machine's uptime exceeds the few seconds that the ledger has counted. Keeping the stop then would end the unattended start (P6).
+Only a clock that runs through the outage can order the two, and Lumen trusts none. The case needs both a late agent and an outage of half of the other machines.

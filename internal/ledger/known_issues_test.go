@@ -74,23 +74,3 @@ func TestKnownRecoveryEndsControls(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownRecoveryEndsTheStopOfARemovedInstance(t *testing.T) {
-	const remaining, removed = "{name: api, machines: [m1]}", ", {name: db, machines: [m1]}"
-	isHeldAfterRollback := func(hasRecovery bool) bool {
-		l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+remaining+removed+"]")
-		l.submitControl(ActionStop, "db")
-		l.applyServices(remaining)
-		if hasRecovery {
-			l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
-			l.registerAfterRecovery()
-			l.submitControl(ActionResume, "region")
-		}
-		l.applyServices(remaining + removed)
-		return l.getRecord("db/0").IsHeld()
-	}
-	if !isHeldAfterRollback(false) {
-		t.Fatal("db/0 is not held after a rollback without a recovery")
-	}
-	testsupport.ExpectKnownIssue(t, !isHeldAfterRollback(true), "after lumen recover, a rollback restores db/0 without its stop")
-}

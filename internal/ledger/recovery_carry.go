@@ -63,6 +63,11 @@ func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.
 			}
 			continue
 		}
+		// No command can name a removed instance, so the operator could not repeat its stop.
+		if index := lost.stopRecords.getIndex(id); compiled.Instances[id].IsRemoved && lost.instances[id].IsHeld() && index != transferredOrder {
+			record.Hold |= HoldGrants
+			s.setStopIndex(id, index)
+		}
 		s.instances[id] = record
 		if open, isOpen := lost.preparations.open[id]; len(s.preparations.states) > 0 && (!isOpen || hasDomain(open.domain)) {
 			s.preparations.states[id] = lost.GetPreparation(id)

@@ -14,12 +14,12 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                            "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests",
-			"replaced by a pause":                "stopRecords",
-			"may be outdated and permits starts": "waivers waivedMachines lowered",
-			"belongs to the new epoch":           "index term termIndex generation version recentWaivers formerWaivers",
-			"ends with standby":                  "isStandby downtime provisionalHolds automaticHandoverIndex",
-			"reported after the registration":    "unplannedCallers",
+			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests",
+			"replaced by a pause, unless removed": "stopRecords",
+			"may be outdated and permits starts":  "waivers waivedMachines lowered",
+			"belongs to the new epoch":            "index term termIndex generation version recentWaivers formerWaivers",
+			"ends with standby":                   "isStandby downtime provisionalHolds automaticHandoverIndex",
+			"reported after the registration":     "unplannedCallers",
 		},
 		reflect.TypeFor[Machine](): {
 			"carried":                            "BootID BootIndex Owner",
@@ -190,5 +190,35 @@ func TestRecoveryPausesForDormantStops(t *testing.T) {
 		if actual := l.buildRecoverySnapshot(l.State).BeginsPaused(); actual != expected {
 			t.Errorf("stop of %q: BeginsPaused() = %t, expected %t", stopped, actual, expected)
 		}
+	}
+}
+
+// CT4
+func TestRecoveryKeepsTheStopOfARemovedInstance(t *testing.T) {
+	const remaining, removed = "{name: api, machines: [m1]}", ", {name: db, machines: [m1]}"
+	for name, test := range map[string]struct {
+		register func(l testLedger, bootID region.BootID, db region.InstanceID)
+		expected bool
+	}{
+		"same boot":  {func(l testLedger, bootID region.BootID, _ region.InstanceID) { l.registerAgent(m1, bootID) }, true},
+		"later boot": {func(l testLedger, _ region.BootID, _ region.InstanceID) { l.registerAgent(m1, "later") }, false},
+		"later grant": {func(l testLedger, bootID region.BootID, db region.InstanceID) {
+			l.registerAgent(m1, bootID, region.InstanceState{Grant: region.Grant{Instance: db, Generation: 5}, Phase: region.PhaseRunning})
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newRunningLedger(t, regiontest.TwoMachines+"services: ["+remaining+removed+"]")
+			bootID, db := l.machines[m1].BootID, l.buildState("db/0", 0).Instance
+			l.submitControl(ActionStop, "db")
+			l.applyServices(remaining)
+			l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+			test.register(l, bootID, db)
+			l.registerAgent(m2, l.machines[m2].BootID)
+			l.submitControl(ActionResume, "region")
+			l.applyServices(remaining + removed)
+			if actual := l.getRecord("db/0"); actual.IsHeld() != test.expected || actual.IsStopping() {
+				t.Errorf("after the rollback db/0 is %+v, expected a stop order: %t, and no process to stop", actual, test.expected)
+			}
+		})
 	}
 }

@@ -27,6 +27,9 @@ func (s *State) reconcileCarriedRecords(registration *Registration) (continuesLo
 		switch record := s.GetInstance(instance); {
 		case generations[instance] > record.Generation:
 			s.setInstance(instance, Instance{Generation: record.Generation})
+			if s.HasRules(Version4) && !instance.IsReplacement() && s.stopRecords.getIndex(instance) < s.index.Epoch().GetBaseIndex() { // the later grant has followed the end of a carried stop
+				s.releaseInstance(instance)
+			}
 		case generations[instance] < record.Generation && record.Phase.IsOpen():
 			s.setInstance(instance, advanceInstance(record, region.PhaseReturned))
 		}

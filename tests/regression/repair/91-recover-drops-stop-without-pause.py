@@ -47,8 +47,9 @@ def check_removed_service(cluster, is_recovered):
     apply_manifest(cluster)
     replace_or_restart_nodes(cluster, is_recovered)
     wait_until(lambda: list_unaccounted_machines(cluster) == [], 60, "all machines register")
+    cluster.run_lumen("resume", "--reason", "test")
     cluster.run_control("rollback", "1")
-    require(not poll_until(lambda: len(cluster.list_events("db")) > 1, 20), "the rollback started the stopped db, without lumen start or resume")
+    require(not poll_until(lambda: len(cluster.list_events("db")) > 1, 20), "the rollback started the stopped db, without lumen start")
     return "db stays stopped"
 
 
