@@ -49,3 +49,8 @@ These cannot be honored:
 | The client | `http.Transport`: it would leave source ports in TIME_WAIT, and count the agent's own delays. | A `RoundTripper` on the connection of [the other probes](probes.md) |
 
 A first version made a sidecar's probe the only one if no other container had any. A sidecar is ready before the others begin, so that was weaker than the TCP probe that it replaced. Both run now.
+
+## Cost
+
+Real, on a loaded 32-core machine (`go test ./internal/manifest/importer/kubernetes -run '^$' -bench Import -benchtime 1x -pods N`), against b72c9077. Each pod's probe is now encoded, so that templates stay comparable.
+For 50,000 pods, three alternating runs took 3.6, 2.7 and 3.0 CPU seconds, against 3.1, 3.1 and 2.6. For 400,000, one run took 28.0 against 25.4, and peaked at 232 MiB against 220.
