@@ -41,5 +41,5 @@ def check_upgrade(kills_holder, cluster):
     return "the holder runs this build"
 
 
-steps = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading")[2].partition("\n#")[0]
+steps = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading from either release")[2].partition("\n#")[0]
 run_cases({"documented_steps": partial(check_upgrade, "lumen-state-holder" in steps), "control": partial(check_upgrade, True)})

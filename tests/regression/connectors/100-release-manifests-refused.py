@@ -51,7 +51,7 @@ AMBIGUOUS_INPUTS = {
     "empty_yaml_null": ("probe selects no check", {"probe": PROBE_TEMPLATE % ""}),
     "empty_http_over_merged_path": ("probe selects no check", {"probe": "{<<: {http: /ready}, http: }"}),
 }
-UPGRADE_STEPS = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading")[2].partition("\n#")[0]
+UPGRADE_STEPS = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading from either release")[2].partition("\n#")[0]
 
 
 def check_manifest(cluster, expected_message=None, machines=MACHINES, instances=INSTANCES, probe="null"):

@@ -63,5 +63,5 @@ def check_upgrade(restarts_sync, cluster):
     return detail
 
 
-steps = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading")[2].partition("\n#")[0]
+steps = Path(os.environ["LUMEN_SOURCE"], "CHANGELOG.md").read_text().partition("### Upgrading from either release")[2].partition("\n#")[0]
 run_cases({"documented_steps": partial(check_upgrade, "lumen-sync" in steps), "control": partial(check_upgrade, True)})
