@@ -5,6 +5,7 @@ import argparse
 import fcntl
 import os
 import signal
+import sys
 import time
 
 from common import FleetError, check_requirements, create_empty_directory, run_main
@@ -12,6 +13,8 @@ from hosts.isolation import raise_pid_max, run_as_init
 from hosts.session import run_session
 from options import add_host_options, parse_cpus, parse_path, parse_positive_number
 from setup.archives import unpack_directories
+
+MAX_DELAY_SECONDS = 120
 
 
 def check_host_name(arguments: argparse.Namespace) -> None:
@@ -31,8 +34,10 @@ def run_host(arguments: argparse.Namespace) -> int:
     check_host_name(arguments)
     if not (arguments.data / ("nodes" if arguments.name.startswith("ledger") else "machines")).is_dir():
         raise FleetError(f"{arguments.data} has no data directory of {arguments.name}; run host.py install first")
-    if (delay_seconds := time.time() - arguments.epoch) > 0:
-        raise FleetError(f"--epoch {arguments.epoch} passed {delay_seconds:.1f} s ago")
+    if (delay_seconds := time.time() - arguments.epoch) > MAX_DELAY_SECONDS:
+        raise FleetError(f"--epoch {arguments.epoch} passed {delay_seconds:.0f} s ago; each run needs a new one")
+    if delay_seconds > 0:
+        print(f"host.py: warning: {arguments.name} starts {delay_seconds:.1f} s after --epoch, which the results include", file=sys.stderr)
     if arguments.output:
         arguments.output.mkdir(parents=True, exist_ok=True)
     with open(arguments.data / "pid", "a") as pid_file:
