@@ -112,6 +112,8 @@ One entry for each key design decision: the problem, the options with their numb
 - [Faults that leave a process alive](untidy-faults.md)
 - [40,000 agents on one host](full-size-drill.md)
 - [A drill across hosts](multi-host-drill.md)
+- [Measuring a real fleet](fleet-benchmark.md)
+- [Regression scripts in CI](regression-in-ci.md)
 - [Measuring writes and the storm](bench.md)
 - [Judging growth over many power cuts](soak.md)
 - [An independent check of the promises](independent-check.md)
