@@ -24,6 +24,8 @@ mechanisms: marking the agent itself, and killing a process that had been forked
 
 ## Cost
 
+The shared memory [was built later](launch-cost.md), and removed this cost.
+
 Real: `BenchmarkMachine`, 1,000 instances, three alternating runs, `GOMAXPROCS=4` on a 32-core virtual machine with a load average near 70.
 
 | | agent CPU time for a launch | launches/s |
