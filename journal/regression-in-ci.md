@@ -20,10 +20,10 @@ The CPU time is sampled from the process tree, because `wait4` misses every proc
 
 ## The selection
 
-All 167 scripts of `agent`, `plans`, `ledger` and `scheduler` would fit into 6 minutes. But if each fails once in 500 runs, such a stage fails once in 4, and a few runs cannot tell that rate from zero.
+All 167 scripts of `agent`, `plans`, `ledger` and `scheduler` would fit into 6 minutes by those costs. But if each fails once in 500 runs, such a stage fails once in 4, and a few runs cannot tell that rate from zero.
 So `ci.txt` has 43 that can be repeated often as a whole. It omits those that race with an `execve`, need the git history or are expected to fail, and those of data directories and reservations, which were being redesigned.
 
 ## Overlapping stages
 
-In one run before the change, `go vet` took 12 s, the linter 29, the package 38, the tests 336, the mutations 145, and the race detector 332, of which about 45 were compilation.
+In one run before the change, `go vet` took 12 s, the linter 29, the package 38, the tests 336, the mutations 145, and the race detector 332, of which about 35 were compilation.
 Those that mostly compile now run at once. The tests, the race detector and the scripts do not overlap: they have real timeouts, and in that run other load failed a supervisor test under the race detector.

@@ -67,7 +67,7 @@ class Operator:
             return False
         # A region with unserved services never reports serving_seconds.
         if until == "serving" and not self.settings["unserved_count"]:
-            return self.wait_until(lambda progress: progress["serving_seconds"] is not None)
+            return self.wait_until(lambda progress: progress["serving_seconds"] is not None and progress["instances"]["ready"] >= 0.99 * self.settings["startable_count"])
         return self.wait_until(lambda progress: progress["instances"]["ready"] >= self.settings["ready_count"])
 
     def write_result(self, output_directory: Path) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from analyze import analyze_run
 from common import FleetError, check_requirements, run_command, run_main
-from hosts.isolation import enter_private_network, set_parent_death_signal
+from hosts.isolation import STOP_SIGNALS, enter_private_network, set_parent_death_signal
 from operate import Operator
 from options import add_host_options, add_wait_options, add_workload_options, format_cpus, parse_cpus, parse_share
 from prepare import prepare_fleet
@@ -83,7 +83,8 @@ def main() -> int:
     if arguments.instant_before_cut and not arguments.power_cut_share:
         parser.error("--instant-before-cut needs --power-cut-share")
     check_requirements(programs=["gcc", "ip", "tar", "taskset"], modules=["numpy", "yaml"], needs_root=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     enter_private_network()
     run_fleet(arguments)
     if not arguments.keep_data:
