@@ -15,13 +15,13 @@ The CPU time is sampled from the process tree, because `wait4` misses every proc
 | --- | --- | --- |
 | `lumen init` syncs its whole file system | Beside a fleet on the same disk it exceeded a timeout of 60 s, and 17 of 29 `ledger` scripts failed. On a tmpfs none did. | CI puts `TMPDIR` on a tmpfs. |
 | A tmpfs | `lumen doctor` rejects it. `lumend wait` trusts an open gate's marker there, since a real reboot empties a tmpfs and the harness's does not. | Scripts of those stay out. |
-| A stall of the whole machine, in which a Python program took 22 s to start | The 7 scripts that were then waiting 30 s for their first instances failed. | Those stay out too. |
+| 14 scripts that start at once on a saturated machine | In 2 of 9 runs, 10 scripts of that first batch waited over 30 s for their first instances, and no later one failed. A Python program then took 22 s to start. | Scripts start 1.5 s apart, each in its own session, since autogroups give a whole session one CPU weight. Those 10 stay out. |
 | Lack of CPU time | `agent/14` launched half of its 300 commands in time. | It stays out. |
 
 ## The selection
 
 All 167 scripts of `agent`, `plans`, `ledger` and `scheduler` would fit into 6 minutes by those costs. But if each fails once in 500 runs, such a stage fails once in 4, and a few runs cannot tell that rate from zero.
-So `ci.txt` has 43 that can be repeated often as a whole. It omits those that race with an `execve`, need the git history or are expected to fail, and those of data directories and reservations, which were being redesigned.
+So `ci.txt` has 40 that can be repeated often as a whole. It omits those that race with an `execve`, need the git history or are expected to fail, and those of data directories and reservations, which were being redesigned.
 
 ## Overlapping stages
 

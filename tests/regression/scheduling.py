@@ -3,6 +3,7 @@
 import csv
 import math
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,8 @@ from typing import NamedTuple, TypeVar
 Result = TypeVar("Result")
 # A script uses its CPU time in bursts, mostly at its start, so even one that mostly waits counts as this many cores.
 MIN_CORE_COUNT = 0.3
+# This keeps those first bursts apart.
+START_INTERVAL_SECONDS = 1.5
 
 
 class Cost(NamedTuple):
@@ -63,4 +66,5 @@ def run_within_capacity(weights: dict[str, float], capacity: float, function: Ca
                 condition.wait_for(lambda: not running or sum(running.values()) + weight <= capacity)
                 running[key] = weight
             futures[key] = executor.submit(call, key)
+            time.sleep(START_INTERVAL_SECONDS)
     return {key: future.result() for key, future in futures.items()}
