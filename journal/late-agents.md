@@ -29,6 +29,22 @@ Deleting the lag too was rejected. After a stall of 4 s the leader would suspend
 - **Returned grants.** A grant behind a suspension is kept for 4 s, as is a launch whose last check meets a suspension or a stale view. Handing such a launch back to the core was rejected:
   two attempts of one generation would make the records of adoption ambiguous. It waits in place, and the core reviews it, because the view that ends the wait can bring a hold or a stop.
 
+## A late relay
+
+A test on the virtual clock showed what the drills' noise had hidden. Agents left a relay after 1 s of silence, and returned with its first reply, so a relay that kept pausing delayed its group for ever.
+Simulated, `go test -v -run TestLateAgents ./internal/rehearsal/simulation/protocolsim`: 3 of 15 agents pause again and again, and run for 1 s in between. A chain of 60 services on the other machines takes 122 s without pauses. Three seeds:
+
+| late | pauses of up to | delay, s: before | now |
+| --- | --- | --- | --- |
+| No candidate | 2 s; 6 s | 0 | 0 |
+| The relay | 2 s | 67 to 71 | 1.4 to 2.1 |
+| The relay | 6 s | 22 to 24 | 1.6 to 2.2 |
+| Two candidates | 2 s | 69 (one seed) | 1.8 to 3.9 |
+| Two candidates | 6 s | A stale view | 2.7 to 3.0 |
+
+A relay now says in its updates that its timers keep being late, and agents avoid it for 2 minutes, as they do one that falls silent twice. The second rule covers a network that fails, and relays of `b72c9077`.
+Judging a relay by its round trips was not built: an agent cannot tell a late relay from its own full link, where more streams do harm.
+
 ## Results
 
 Real, `field/01`, one run each on a 32-core AMD EPYC virtual machine beside other work.

@@ -103,6 +103,7 @@ type Publisher struct {
 	isRecent       bool
 	burstPhase     time.Duration // 0 unless heartbeats are aligned
 	completeDeltas deltaCache
+	punctuality    punctuality
 }
 
 // NewPublisher returns a publisher whose SetSource must precede its first Flush.
@@ -319,7 +320,7 @@ func (p *Publisher) buildUpdate(now clock.Instant, subscriber *Subscriber) *prot
 	}
 	update := &protocol.Update{
 		IsFromFollower: p.isFollower, TermIndex: p.termIndex, CommitIndex: p.source.CommitIndex(), Probe: subscriber.probe, BurstPhase: p.convertBurstPhase(subscriber),
-		LossTime: subscriber.lossTime, ColdStartIndex: p.source.View().ColdStartIndex(),
+		LossTime: subscriber.lossTime, ColdStartIndex: p.source.View().ColdStartIndex(), IsLate: now < p.punctuality.lateEnd,
 	}
 	if !p.isFollower {
 		update.ProofAge, update.HasProof = p.source.View().GetAge(now)

@@ -78,6 +78,8 @@ type selector struct {
 	hasHeardLeader bool
 	wasDirect      bool
 
+	relays []relayHistory // by upstream
+
 	timerLateness, roundTrip clock.Lateness
 	probeCount               int           // since a leader was first heard
 	slownessEnd              clock.Instant // of Route.WasSlow
@@ -93,7 +95,7 @@ type selector struct {
 
 func newSelector(now clock.Instant, topology Topology, machineCount int, random *rand.Rand) selector {
 	s := selector{
-		Topology: topology, machineCount: machineCount, random: random,
+		Topology: topology, machineCount: machineCount, random: random, relays: make([]relayHistory, topology.RelayCount),
 		leaderTime: now, unansweredSince: clock.Never, dialTime: clock.Never, relayReplyTime: now.Add(-silenceTimeout),
 	}
 	if topology.RelayCount == 0 {
@@ -122,7 +124,13 @@ func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, update *prot
 		s.relayReplyTime = now
 	}
 	isUsable := hasLeader && now.Sub(leaderTime) < silenceTimeout+s.getSlack() && (leaderSilence < maxRelaySilence || !s.isAgentInService())
-	if isUsable && (now >= s.getSearchTime() || isRelay && from < s.current) {
+	if isRelay && update.IsLate {
+		s.relays[from].avoidanceEnd = now.Add(avoidanceDuration)
+	}
+	if isUsable && (now >= s.getSearchTime() || s.current != noUpstream && s.listBetterRelays(now).Contains(from)) {
+		if from != s.current && s.isRelaySilent(now) {
+			s.relays[s.current].noteSilence(now)
+		}
 		s.current, s.wasDirect, s.leaderTime = from, !isRelay, leaderTime
 	}
 	if from != s.current {
@@ -132,6 +140,11 @@ func (s *selector) noteReply(now clock.Instant, from UpstreamIndex, update *prot
 	if isUsable {
 		s.leaderTime, s.hasHeardLeader, s.isSearching = max(s.leaderTime, leaderTime), true, false
 	}
+}
+
+// isRelaySilent reports whether a probe of the present relay is unanswered, and the agent's own timers do not explain that.
+func (s *selector) isRelaySilent(now clock.Instant) bool {
+	return s.current != noUpstream && int(s.current) < s.RelayCount && s.unansweredSince <= now.Add(-HeartbeatInterval) && s.timerLateness.Peak() <= BurstInterval
 }
 
 func (s *selector) noteUnavailable(from UpstreamIndex) {
@@ -210,7 +223,7 @@ func (s *selector) chooseRoute(now clock.Instant, isProbe bool) Route {
 	if now >= s.getSearchTime() {
 		return s.chooseSearchRoute(now, isProbe)
 	}
-	route := Route{Send: 1 << s.current, Keep: 1<<s.current | listUpstreamsBelow(min(int(s.current), s.RelayCount))}
+	route := Route{Send: 1 << s.current, Keep: 1<<s.current | s.listBetterRelays(now)}
 	var standby UpstreamSet
 	if s.surveysNodes {
 		route.Keep = listUpstreamsBelow(s.NodeCount)

@@ -23,6 +23,7 @@ type testNetwork struct {
 	t                               *testing.T
 	now                             clock.Instant
 	refusing, silent, stale, cutOff UpstreamSet
+	late                            UpstreamSet
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
@@ -44,7 +45,7 @@ func (n *testNetwork) expectUpstream(duration time.Duration, expected UpstreamIn
 		request, route := n.BuildRequest(n.now)
 		contacts |= route.Send
 		for index := range leaderIndex + 1 {
-			update := &protocol.Update{Probe: request.Probe, HasLeader: true, IsUnavailable: n.refusing.Contains(index)}
+			update := &protocol.Update{Probe: request.Probe, HasLeader: true, IsUnavailable: n.refusing.Contains(index), IsLate: n.late.Contains(index)}
 			if (n.stale | n.cutOff).Contains(index) {
 				update.LeaderSilence = n.now.Sub(start)
 			}

@@ -644,6 +644,7 @@ type FeedUpdate struct {
 	IsFromFollower bool   `protobuf:"varint,162,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
 	LossTime       int64  `protobuf:"varint,163,opt,name=loss_time,json=lossTime,proto3" json:"loss_time,omitempty"`
 	NodeSilenceNs  int64  `protobuf:"varint,164,opt,name=node_silence_ns,json=nodeSilenceNs,proto3" json:"node_silence_ns,omitempty"`
+	IsLate         bool   `protobuf:"varint,165,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -830,6 +831,13 @@ func (x *FeedUpdate) GetNodeSilenceNs() int64 {
 		return x.NodeSilenceNs
 	}
 	return 0
+}
+
+func (x *FeedUpdate) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
 }
 
 type FetchRequest struct {
@@ -1170,7 +1178,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"change_age\x18\x01 \x01(\x04R\tchangeAge\x12\x19\n" +
 	"\bis_whole\x18\x02 \x01(\bR\aisWhole\x12\x14\n" +
 	"\x05words\x18\x03 \x03(\x06R\x05words\x12\x18\n" +
-	"\achanges\x18\x04 \x03(\rR\achanges\"\xbb\v\n" +
+	"\achanges\x18\x04 \x03(\rR\achanges\"\xd5\v\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -1202,7 +1210,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"omits_view\x18\xa1\x01 \x01(\bR\tomitsView\x12)\n" +
 	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x12\x1c\n" +
 	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x12'\n" +
-	"\x0fnode_silence_ns\x18\xa4\x01 \x01(\x03R\rnodeSilenceNs\x1a\xe8\x04\n" +
+	"\x0fnode_silence_ns\x18\xa4\x01 \x01(\x03R\rnodeSilenceNs\x12\x18\n" +
+	"\ais_late\x18\xa5\x01 \x01(\bR\x06isLate\x1a\xe8\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +

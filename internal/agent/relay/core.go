@@ -78,6 +78,7 @@ type Core struct {
 	reportTime, lossTime clock.Instant
 
 	idleTime clock.Instant
+	deadline clock.Instant // of the last output
 }
 
 // NewCore returns an idle relay. It subscribes to the ledger while agents use it.
@@ -91,7 +92,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 			DeltaInterval: min(max(feed.BurstInterval, deltaIntervalPerMachine*machineCount), feed.HeartbeatInterval),
 		}),
 		group: group, members: make([]member, len(group.Machines)), view: view, publisher: feed.NewPublisher(config.Plan), idleTime: now,
-		epoch: config.Epoch,
+		epoch: config.Epoch, deadline: clock.Never,
 	}
 	for i := range c.members {
 		c.members[i].requestTime = now.Add(-feed.MaxDelay)
@@ -235,9 +236,14 @@ func (c *Core) forwardAcknowledgement(now clock.Instant, acknowledgement protoco
 // Flush sends the agents' updates, and returns the other work that is due. Call it after each
 // input and at the output's deadline.
 func (c *Core) Flush(now clock.Instant) Output {
+	isLate := c.publisher.NoteTimer(now, c.deadline)
 	c.publisher.Flush(now)
 	if now >= c.idleTime {
-		return Output{IsIdle: true, Deadline: now.Add(feed.MaxDelay)}
+		c.deadline = now.Add(feed.MaxDelay)
+		if isLate { // it must know whether it still is when its agents ask again
+			c.deadline = now.Add(feed.BurstInterval)
+		}
+		return Output{IsIdle: true, Deadline: c.deadline}
 	}
 	request, route := c.BuildRequest(now)
 	if request != nil {
@@ -247,7 +253,8 @@ func (c *Core) Flush(now clock.Instant) Output {
 		c.addMemberStates(now, request, c.followRecipient(route))
 		request.PreviousSendTime, c.reportTime = c.reportTime, now
 	}
-	return Output{Request: request, Route: route, Deadline: c.GetDeadline()}
+	c.deadline = max(now, c.GetDeadline())
+	return Output{Request: request, Route: route, Deadline: c.deadline}
 }
 
 // listOverdueTimes returns the value of protocol.Request.OverdueTimes.

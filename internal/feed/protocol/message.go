@@ -140,6 +140,8 @@ type Update struct {
 	LeaderSilence time.Duration
 	// NodeSilence is the time since any ledger node, leading or not, has replied to a relay.
 	NodeSilence time.Duration
+	// IsLate says that the sender is a relay whose timers keep being late.
+	IsLate bool
 	// BurstPhase, unless it is 0, tells the subscriber at which instants of its own clock to send heartbeats.
 	BurstPhase time.Duration
 }

@@ -309,6 +309,30 @@ var mutations = []mutation{
 		"server/coordinator.TestLateHeartbeatOfADeadMachineRenewsNoProof",
 	},
 	{
+		regression, "late_heartbeat_cancels_suspension", "server/coordinator/liveness.go",
+		" || l.transfer.isActive {",
+		" || true {",
+		"server/coordinator.TestHeartbeatJustAfterTheTimeoutLimitsNoProof",
+	},
+	{
+		regression, "grant_on_expired_machine", "server/coordinator/liveness.go",
+		"l.reviewHearing(id, now >= expiryTime, batch)",
+		"seen.heardIndex",
+		"server/coordinator.TestOnlyGrantsThatRestOnAnExpiredMachineWait",
+	},
+	{
+		"P5", "suspended_records", "ledger/readyset/intersection.go",
+		"v.clearSuspended(service, state, changes)",
+		"",
+		"ledger/readyset.TestSuspensionChangesOneBitAndThatOfAllIsAReset",
+	},
+	{
+		"P5", "records_for_former_build", "ledger/readyset/source.go",
+		"sendsIntersection := v.machines != nil &&",
+		"sendsIntersection := false &&",
+		"ledger/readyset.TestViewMatchesTheLedgerInAClusterOfTwoBuilds",
+	},
+	{
 		regression, "retry_behind_group_hold", "scheduler/wave.go",
 		" && s.hasHoldOn(",
 		" && false && s.hasHoldOn(",
