@@ -31,7 +31,8 @@ func (s *simulation) checkDowntimeHolds(position int, state *ledger.State) {
 		return
 	}
 	isReviewable := state.Term() == previous.Term() && state.Time() > previous.Time() // else it is no ordinary batch
-	isArming := previous.IsStandby() && !state.IsStandby()
+	// A handover may follow the arming in the same entry.
+	isArming := previous.IsStandby() && (!state.IsStandby() || hasControlAfter(state, previous.Index(), ledger.ActionArm))
 	for index := range state.Plan().Instances {
 		id := region.InstanceID(index)
 		name, before, after := state.Plan().FormatInstance(id), previous.GetInstance(id), state.GetInstance(id)
