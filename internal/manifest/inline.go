@@ -6,25 +6,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
 // WriteYAML writes a valid manifest as one document, with its machines and instances inline.
 func (m *Manifest) WriteYAML(output io.Writer) error {
-	for id := range m.Services {
-		service := &m.Services[id]
-		if slices.ContainsFunc(service.Instances, func(instance Instance) bool { return instance.Port != service.Instances[0].Port }) {
-			return fmt.Errorf("the instances of %s differ in their ports, which only instances_file can express; use --output", service.Name)
-		}
-	}
 	writer := bufio.NewWriter(output)
 	m.writeHeader(writer)
 	fmt.Fprint(writer, "machines:\n")
-	for _, machine := range m.Machines {
+	for id, machine := range m.Machines {
 		var fields fieldList
 		fields.add("name", input.FormatString(machine.Name))
 		fields.add("address", input.FormatString(machine.Address.String()))
@@ -36,18 +31,37 @@ func (m *Manifest) WriteYAML(output io.Writer) error {
 		}
 		fields.addInteger("spare_slots", machine.SpareSlots, DefaultSpareSlots)
 		fields.add("fence_options", m.formatFenceOptions("machine", machine.Name))
+		if name := m.FormerMachineNames[region.MachineID(id)]; name != "" {
+			fields.add("renamed_from", input.FormatString(name))
+		}
 		fmt.Fprintf(writer, "  - %s\n", fields.formatFlow())
 	}
 	fmt.Fprint(writer, "services:\n")
 	for id := range m.Services {
 		fmt.Fprint(writer, m.formatService(&m.Services[id]))
-		if instances := m.Services[id].Instances; len(instances) > 0 {
-			fmt.Fprintf(writer, "    machines: %s\n", formatList(instances, func(instance Instance) string {
-				return input.FormatString(m.Machines[instance.Machine].Name)
-			}))
+		if service := &m.Services[id]; len(service.Instances) > 0 {
+			fmt.Fprintf(writer, "    machines: [%s]\n", strings.Join(m.formatInstances(service), ", "))
 		}
 	}
 	return writer.Flush()
+}
+
+// formatInstances returns the entries of a service's machines.
+func (m *Manifest) formatInstances(service *Service) []string {
+	entries, commonPort := make([]string, len(service.Instances)), service.findCommonPort()
+	for index, instance := range service.Instances {
+		entries[index] = input.FormatString(m.Machines[instance.Machine].Name)
+		if id := service.InstanceIDs[region.InstanceIndex(index)]; id != "" || instance.Port != commonPort {
+			var fields fieldList
+			fields.add("machine", entries[index])
+			fields.addInteger("port", int(instance.Port), int(commonPort))
+			if id != "" {
+				fields.add("id", input.FormatString(id))
+			}
+			entries[index] = fields.formatFlow()
+		}
+	}
+	return entries
 }
 
 // WriteJSON is WriteYAML in JSON.

@@ -8,7 +8,7 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-var instanceColumns = input.Columns{Required: []string{"service", "machine"}, Optional: []string{"port"}}
+var instanceColumns = input.Columns{Required: []string{"service", "machine"}, Optional: []string{"port"}, Rare: []string{"id"}}
 
 // readInstances adds the inline placements of each service's record, then the rows of file. It
 // returns false if a service may have more instances than were read.
@@ -16,8 +16,8 @@ func (l *loader) readInstances(records []input.Record, file input.Value) bool {
 	servicePorts := make([]uint16, len(records))
 	for id, record := range records {
 		servicePorts[id] = parsePort(record.Get("port"), 0)
-		for machine := range record.Get("machines").ParseList() {
-			if !l.addInstance(id, machine, servicePorts[id]) {
+		for entry := range record.Get("machines").ParseList() {
+			if !l.addInlineInstance(id, entry, servicePorts[id]) {
 				return false
 			}
 		}
@@ -30,8 +30,17 @@ func (l *loader) readInstances(records []input.Record, file input.Value) bool {
 			l.machineNames.Resolve(row.Get("machine"))
 			return true
 		}
-		return l.addInstance(id, row.Get("machine"), cmp.Or(port, servicePorts[id]))
+		return l.addInstance(id, row.Get("machine"), cmp.Or(port, servicePorts[id]), row.Get("id"))
 	})
+}
+
+// addInlineInstance takes a machine's name, or a mapping with the columns of instances_file other than service.
+func (l *loader) addInlineInstance(serviceID int, entry input.Value, servicePort uint16) bool {
+	if !entry.IsMapping() {
+		return l.addInstance(serviceID, entry, servicePort, input.Value{})
+	}
+	record, _ := entry.ParseRecord(instanceColumns.ListNames()[1:]...)
+	return l.addInstance(serviceID, record.Get("machine"), parsePort(record.Get("port"), servicePort), record.Get("id"))
 }
 
 // resolveMachines returns the range of IDs that a name stands for. In a base file, "*" is every machine. An unknown machine
@@ -48,11 +57,15 @@ func (l *loader) resolveMachines(name input.Value) (first, end region.MachineID)
 }
 
 // addInstance returns false past MaxInstances.
-func (l *loader) addInstance(serviceID int, machineName input.Value, port uint16) bool {
+func (l *loader) addInstance(serviceID int, machineName input.Value, port uint16, id input.Value) bool {
 	service := &l.manifest.Services[serviceID]
+	firstIndex := len(service.Instances)
 	for machine, end := l.resolveMachines(machineName); machine < end; machine++ {
 		service.Instances = append(service.Instances, Instance{Machine: machine, Port: port})
 		l.instanceCount++
+	}
+	if id.IsSet() {
+		l.readInstanceID(serviceID, firstIndex, id)
 	}
 	return l.checkCount(machineName.Position(), "instances", l.instanceCount, MaxInstances)
 }

@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -20,6 +21,8 @@ type loader struct {
 	machineNames  *input.NameIndex
 	serviceNames  *input.NameIndex
 	instanceCount int
+	instanceIDs   map[instanceID]Position
+	formerNames   map[region.MachineID]formerName
 	// isImport makes supervisor add its edge, since service_defaults cannot have depends_on.
 	isImport bool
 	// setAsidef, if set, takes the defects that a change in the scheduler can cause. They are then no errors.
@@ -27,7 +30,10 @@ type loader struct {
 }
 
 func newLoader() loader {
-	return loader{domainNames: input.NewNameIndex("domain"), machineNames: input.NewNameIndex("machine"), serviceNames: input.NewNameIndex("service")}
+	return loader{
+		domainNames: input.NewNameIndex("domain"), machineNames: input.NewNameIndex("machine"), serviceNames: input.NewNameIndex("service"),
+		instanceIDs: map[instanceID]Position{}, formerNames: map[region.MachineID]formerName{},
+	}
 }
 
 // Load reads and validates the YAML or JSON manifest at path and the CSV files that it names. The

@@ -10,7 +10,7 @@ import (
 var machineColumns = input.Columns{
 	Required: []string{"name", "address", "domain"},
 	Optional: []string{"idle_watts", "max_starts"},
-	Rare:     []string{"pool", "spare_slots", "fence_options"},
+	Rare:     []string{"pool", "spare_slots", "fence_options", "renamed_from"},
 }
 
 func (l *loader) readMachines(document input.Record) {
@@ -24,6 +24,7 @@ func (l *loader) readMachines(document input.Record) {
 			MaxStarts: parseLimit(record.Get("max_starts")),
 		}
 		readSpareCapacity(&machine, record)
+		l.readFormerName(record.Get("renamed_from"))
 		l.readFenceOptions("machine", machine.Name, record.Get("fence_options"))
 		if owner, found := owners[machine.Address]; found {
 			record.Get("address").Reportf("duplicate address %s; machine %.80q already has it", machine.Address, l.manifest.Machines[owner].Name)
@@ -40,6 +41,7 @@ func (l *loader) readMachines(document input.Record) {
 		}
 	}
 	l.machineNames.IsIncomplete = !document.Get("machines_file").ReadTable(machineColumns, addMachine)
+	l.checkFormerNames()
 }
 
 // parseAddress returns the zero address after an error.

@@ -30,6 +30,8 @@ type Manifest struct {
 	Machines     []Machine
 	Services     []Service
 	Fencing      Fencing
+	// FormerMachineNames holds each renamed_from.
+	FormerMachineNames map[region.MachineID]string `json:",omitempty"`
 }
 
 // Orchestrator declares the ledger nodes and what their hosts need.
@@ -89,6 +91,8 @@ type Service struct {
 	Launch    Launch
 	DependsOn []Dependency
 	Instances []Instance // indexed by region.InstanceIndex; may be empty
+	// InstanceIDs holds the id of each instance that has one, in lower case.
+	InstanceIDs map[region.InstanceIndex]string `json:",omitempty"`
 	// Supervisor names the service that starts a gated or external one, if the manifest declares that too.
 	Supervisor string `json:",omitempty"`
 	Position   Position

@@ -110,7 +110,7 @@ func (m *merger) keepIndexes(services []mergedService) {
 	}
 	for id, merged := range services {
 		service := &m.manifest.Services[id]
-		if former := m.imported.FindPreviousService(service.Name); former != nil && merged.imported != nil && merged.imported.IsUnordered {
+		if former := m.imported.FindPreviousService(service.Name); former != nil && merged.imported != nil && merged.imported.IsUnordered && service.InstanceIDs == nil {
 			service.Instances = orderInstances(service.Instances, column.Map(former.Instances, func(instance Instance) Instance {
 				return Instance{region.MachineID(machineIDs[instance.Machine]), instance.Port}
 			}))

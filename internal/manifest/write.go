@@ -110,26 +110,43 @@ func (m *Manifest) formatDomain(id region.DomainID) string {
 }
 
 func (m *Manifest) writeMachines(writer *bufio.Writer) {
-	fmt.Fprintln(writer, machineColumns.FormatHeader())
-	for _, machine := range m.Machines {
-		fmt.Fprintf(writer, "%s,%s,%s,%s,%d,%s,%d,%s\n", machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts,
-			machine.MaxStarts, machine.Pool, machine.SpareSlots, m.formatFenceCell(machine.Name))
+	hasRenames := len(m.FormerMachineNames) > 0
+	fmt.Fprintln(writer, formatHeader(machineColumns, hasRenames))
+	for id, machine := range m.Machines {
+		fmt.Fprintf(writer, "%s,%s,%s,%s,%d,%s,%d,%s%s\n", machine.Name, machine.Address, m.Domains[machine.Domain].Name, machine.IdleWatts,
+			machine.MaxStarts, machine.Pool, machine.SpareSlots, m.formatFenceCell(machine.Name), formatLastCell(m.FormerMachineNames[region.MachineID(id)], hasRenames))
 	}
 }
 
 func (m *Manifest) writeInstances(writer *bufio.Writer) {
-	fmt.Fprintln(writer, instanceColumns.FormatHeader())
+	hasIDs := m.hasInstanceIDs()
+	fmt.Fprintln(writer, formatHeader(instanceColumns, hasIDs))
 	for id := range m.Services {
 		service := &m.Services[id]
 		commonPort := service.findCommonPort()
-		for _, instance := range service.Instances {
+		for index, instance := range service.Instances {
 			port := ""
 			if instance.Port != commonPort {
 				port = strconv.Itoa(int(instance.Port))
 			}
-			fmt.Fprintf(writer, "%s,%s,%s\n", service.Name, m.Machines[instance.Machine].Name, port)
+			fmt.Fprintf(writer, "%s,%s,%s%s\n", service.Name, m.Machines[instance.Machine].Name, port, formatLastCell(service.InstanceIDs[region.InstanceIndex(index)], hasIDs))
 		}
 	}
+}
+
+// formatHeader can omit the last column, which most manifests leave empty.
+func formatHeader(columns input.Columns, hasLastColumn bool) string {
+	if !hasLastColumn {
+		columns.Rare = columns.Rare[:len(columns.Rare)-1]
+	}
+	return columns.FormatHeader()
+}
+
+func formatLastCell(value string, hasLastColumn bool) string {
+	if !hasLastColumn {
+		return ""
+	}
+	return "," + value
 }
 
 // findCommonPort returns the port that every instance has, or 0.
