@@ -13,6 +13,8 @@ type HostReport struct {
 	Name         string `json:"name"`
 	Version      string `json:"version"`
 	PlanRevision string `json:"plan_revision"`
+	// PlanFormat is the newest format version of a plan that an agent reads. It is 0 before version 3.
+	PlanFormat int `json:"plan_format,omitempty"`
 	// StorageProblem says why the data directory might not serve a boot after a power cut.
 	StorageProblem string `json:"storage_problem,omitempty"`
 	// LaunchProblems has up to 8 of the LaunchProblemCount instances that could not be launched, each with the cause.

@@ -47,7 +47,11 @@ type Move struct {
 	Port    uint16 `json:"port,omitempty"` // 0 keeps the instance's port
 	// OnlyNeeded limits the move of a machine or a domain to the instances that min_ready lacks on the other live machines.
 	OnlyNeeded bool `json:"only_needed,omitempty"`
-	// DirectoriesChecked accepts a data directory at the destination of which the plan does not record whose data it has.
+	// Directory names the directory on the destination that has the instance's data. NewData lets it start in an empty one beside
+	// data whose owner is unknown. With either, the destination may be the instance's present placement.
+	Directory string `json:"directory,omitempty"`
+	NewData   bool   `json:"new_data,omitempty"`
+	// DirectoriesChecked is NewData, except that the instance takes a directory without an identity that has its port.
 	DirectoriesChecked bool `json:"directories_checked,omitempty"`
 }
 

@@ -34,6 +34,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [A plan that follows Kubernetes](plan-sync.md)
 - [Plan changes as differences](plan-differences.md)
 - [Reclaiming removed rows](reclaimed-rows.md)
+- [A stored identity for instances and their data directories](instance-identity.md)
 - [New ports, machines and addresses, and shutdown](takeovers.md)
 - [Writing 40,000 self-contained directories](data-directories.md)
 

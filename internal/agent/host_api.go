@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"slices"
+	"strconv"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/agent/supervisor"
@@ -22,12 +22,13 @@ const maxReportedLaunchProblems = 8
 
 func (p *process) registerHostHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /v1/host", httpapi.Handler(p.handleGetHost))
+	mux.Handle("GET /v1/plan", httpapi.Handler(p.handleGetPlan))
 	mux.Handle("POST /v1/survey", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handleSurvey)))
-	mux.Handle("POST /v1/used-directories", httpapi.RequireRole(pki.RoleLedger, httpapi.Handler(p.handleListUsedDirectories)))
 }
 
 func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
 	report := p.directory.ReportHost()
+	report.PlanFormat = int(plan.FormatVersion)
 	var compiled *plan.Plan
 	var inspector supervisor.Inspector
 	if failure := p.inspectCore(func(core *Core, runner supervisor.Runner) {
@@ -43,6 +44,19 @@ func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
 	return report, nil
 }
 
+// handleGetPlan returns a part of the applied plan, which has no secret. That of lumen init is empty.
+func (p *process) handleGetPlan(request *http.Request) (any, *client.Error) {
+	offset, err := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 31)
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "invalid offset: %v", err)
+	}
+	var encoded []byte
+	if files := p.plans.active.Load(); files != nil {
+		encoded = files.EncodedPlan[min(int(offset), len(files.EncodedPlan)):]
+	}
+	return encoded[:min(len(encoded), agentclient.PlanPartBytes)], nil
+}
+
 func (p *process) handleSurvey(request *http.Request) (any, *client.Error) {
 	var targets []agentclient.Target
 	if failure := httpapi.DecodeBody(request, &targets); failure != nil {
@@ -52,30 +66,6 @@ func (p *process) handleSurvey(request *http.Request) (any, *client.Error) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "the survey has %d targets, above the limit of %d", len(targets), agentclient.MaxSurveyTargets)
 	}
 	return p.newPeerClient().SurveyAgents(request.Context(), targets), nil
-}
-
-func (p *process) handleListUsedDirectories(request *http.Request) (any, *client.Error) {
-	var names []string
-	if failure := httpapi.DecodeBody(request, &names); failure != nil {
-		return nil, failure
-	}
-	for _, name := range names {
-		if !filepath.IsLocal(name) || filepath.Base(name) != name {
-			return nil, httpapi.NewError(http.StatusBadRequest, "%q is not the name of a data directory", name)
-		}
-	}
-	var inspector supervisor.Inspector
-	if failure := p.inspectCore(func(_ *Core, runner supervisor.Runner) { inspector = runner }); failure != nil {
-		return nil, failure
-	}
-	existingNames, err := inspector.ListDirectoryNames()
-	if err != nil {
-		return nil, httpapi.NewError(http.StatusInternalServerError, "list the data directories: %v", err)
-	}
-	return slices.DeleteFunc(existingNames, func(name string) bool {
-		isRequested := slices.ContainsFunc(names, func(pattern string) bool { return plan.MatchesDirectory(pattern, name) })
-		return !isRequested || !inspector.IsDirectoryUsed(name)
-	}), nil
 }
 
 func (p *process) newPeerClient() agentclient.Client {

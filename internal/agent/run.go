@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lumen.example/lumen.git/internal/agent/discovery"
+	"lumen.example/lumen.git/internal/agent/instancedir"
+	"lumen.example/lumen.git/internal/agent/instancedir/planrequest"
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -25,6 +27,7 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/network/pki"
+	"lumen.example/lumen.git/internal/plan"
 )
 
 // FormatIdentity returns the supervisor.Config.Identity of a machine.
@@ -192,6 +195,10 @@ func (p *process) buildRunnerConfig(files *datadir.PlanFiles) supervisor.Config 
 	config.Identity, config.Machine, config.MachineName, config.Address = p.identity, p.machine, machine.Name, machine.Address
 	config.Specs, config.BaseGeneration = p.replacements.addSpecs(p.buildSpecs(files)), files.Plan.BaseGeneration
 	config.Report, config.IsLaunchBlocked, config.RecordStart = p.queueState, p.isLaunchBlocked, p.recordStart
+	config.DataDirectories = instancedir.Config{
+		Cluster: string(p.directory.Config.Fingerprint), SkipsSync: p.plans.store.SkipsSync,
+		Records: planrequest.Records(func() *plan.Plan { return p.plans.active.Load().Plan }),
+	}
 	config.IsGateOpen, config.GetStopStatus, config.AwaitLaunch = p.gate.isOpen.Load, p.getStopStatus, p.awaitLaunch
 	return config
 }

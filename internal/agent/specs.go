@@ -3,6 +3,7 @@ package agent
 import (
 	"strings"
 
+	"lumen.example/lumen.git/internal/agent/instancedir/planrequest"
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/cluster/datadir"
@@ -33,6 +34,7 @@ func (p *process) buildSpec(files *datadir.PlanFiles, id region.InstanceID) supe
 		Index:       placement.Index,
 		Port:        placement.Port,
 		Peers:       formatPeers(compiled, placement.Service),
+		Directory:   planrequest.New(compiled, id),
 		Policy:      service.Policy,
 		Launch:      launch,
 		IsRemoved:   compiled.GetInstance(id.Original()).IsRemoved,

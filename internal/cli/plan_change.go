@@ -106,7 +106,10 @@ func newMoveCommand() *cobra.Command {
 	}
 	options, move := addPlanChangeFlags(command), client.Move{}
 	command.Flags().BoolVar(&move.OnlyNeeded, "needed", false, "move only the instances that min_ready lacks on the other live machines")
-	command.Flags().BoolVar(&move.DirectoriesChecked, "directories-checked", false, "accept data at the destination whose owner the plan does not record")
+	command.Flags().StringVar(&move.Directory, "directory", "", "the `name` of the directory on the destination that has its data")
+	command.Flags().BoolVar(&move.NewData, "new-data", false, "let it start in an empty directory beside data whose owner is unknown")
+	command.Flags().BoolVar(&move.DirectoriesChecked, "directories-checked", false, "like --new-data, but take a directory without an identity that has its port")
+	command.MarkFlagsMutuallyExclusive("directory", "new-data", "directories-checked")
 	command.Flags().Uint16Var(&move.Port, "port", 0, "its `port` on the new machine (default: the present one)")
 	return connectLeaderWithin(command, planChangeTimeout, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		move.Instance, options.change.Move = arguments[0], &move

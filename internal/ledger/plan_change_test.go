@@ -27,6 +27,7 @@ func (l testLedger) restart(initial *plan.Plan) {
 func (l testLedger) stagePlan(change func(*plan.Successor)) PlanActivation {
 	l.t.Helper()
 	successor := plan.NewSuccessor(l.plan, uint64(l.index))
+	l.NoteProcesses(successor)
 	change(successor)
 	next, err := successor.Build()
 	if err != nil {

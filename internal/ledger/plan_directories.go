@@ -7,9 +7,13 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// BuildProcessFilter returns a function that reports whether an instance has an open grant or preparation.
-// It is valid until the next entry.
-func (s *State) BuildProcessFilter() func(region.InstanceID) bool { return s.mayHaveProcess }
+// NoteProcesses tells successor where the instances may run. It is valid until the next entry.
+func (s *State) NoteProcesses(successor *plan.Successor) {
+	successor.NoteProcesses(s.mayHaveProcess, func(declared, former region.InstanceID) bool {
+		predecessor, exists := s.findAwaitedPredecessor(declared)
+		return exists && predecessor == former
+	})
+}
 
 // CheckDirectoriesKept fails if next gives another data directory to an instance that may have a process.
 func (s *State) CheckDirectoriesKept(next *plan.Plan) error {

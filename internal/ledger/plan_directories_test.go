@@ -42,7 +42,10 @@ func TestActivationKeepsTheDirectoryOfAnOpenGrant(t *testing.T) {
 	l.startInstance("db/0")
 	l.applyServices("")
 	l.applyServices("{name: db, machines: [m1, m2], port: 2}")
-	l.expectActivation(l.stageManifest(regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]"), "another data directory")
+	l.applyServices("{name: db, machines: [m1, m2], port: 1}")
+	if id := regiontest.FindInstance(l.plan, "db/0"); !l.hasOpenGrant(id) || l.plan.GetUID(id) != (region.InstanceUID{}) {
+		t.Errorf("db/0 has UID %s and the record %+v, expected u0-0 and its open grant", l.plan.GetUID(id), l.GetInstance(id))
+	}
 }
 
 func TestPortChangeDoesNotRepeatAPreparation(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 func (i Instance) AwaitsPredecessor() bool { return i.Hold&HoldPredecessor != 0 }
 
 // FindPredecessor returns a removed instance that may still run, and that must end before the declared
-// instance id of compiled starts (P3): one with its data directory, or any if its service has one instance.
+// instance id of compiled starts (P3): one with its UID or data directory, or any if its service has one instance.
 // compiled is Plan or its successor.
 func (s *State) FindPredecessor(compiled *plan.Plan, id region.InstanceID) (predecessor region.InstanceID, exists bool) {
 	for _, removed := range listPredecessors(compiled, id) {
@@ -33,8 +33,11 @@ func listPredecessors(compiled *plan.Plan, id region.InstanceID) (predecessors [
 	if len(compiled.GetService(id).Instances) == 1 {
 		return compiled.ListServiceInstances(placement.Service)[1:]
 	}
+	if compiled.HasUIDs() {
+		return slices.DeleteFunc(compiled.ListOtherPlacements(id), compiled.IsDeclared)
+	}
 	for _, removed := range compiled.ListHostedInstances(placement.Machine)[len(compiled.Machines[placement.Machine].Instances):] {
-		if compiled.GetDirectoryOwner(removed) == compiled.GetDirectoryOwner(id) {
+		if compiled.SharesDirectory(removed, id) {
 			predecessors = append(predecessors, removed)
 		}
 	}
@@ -51,14 +54,18 @@ func (s *State) findAwaitedPredecessor(id region.InstanceID) (predecessor region
 // listTakeovers pairs each instance that next adds with the removed one whose role it takes: the other
 // port on its machine, or the other placement of a service's only instance. Without such a one, an only
 // instance is paired with itself. With followsDirectories, the rule of Version3, so is each that has the directory of a removed row,
-// and an only instance that may have data and follows several.
+// and an only instance that may have data and follows several. If next has UIDs, all placements of one instance count as its directory.
 func (s *State) listTakeovers(next *plan.Plan, followsDirectories bool) (takeovers []plan.Move) {
 	takeovers = plan.ListPortChanges(s.plan, next)
 	if followsDirectories {
 		usesDirectory := func(change plan.Move) bool { return next.GetService(change.Destination).Type != manifest.TypeGated }
-		takeovers = append(slices.DeleteFunc(takeovers, usesDirectory), plan.ListDirectoryTransfers(s.plan, next)...)
+		listTransfers := plan.ListDirectoryTransfers
+		if next.HasUIDs() {
+			listTransfers = plan.ListContinuations
+		}
+		takeovers = append(slices.DeleteFunc(takeovers, usesDirectory), listTransfers(s.plan, next)...)
 		for _, id := range plan.ListAddedInstances(s.plan, next) {
-			if len(next.ListDirectoryUsers(id)) > 1 {
+			if len(next.ListOtherPlacements(id)) > 0 || !next.HasUIDs() && len(next.ListDirectoryUsers(id)) > 1 {
 				takeovers = append(takeovers, plan.Move{Origin: id, Destination: id})
 			}
 		}
@@ -132,7 +139,7 @@ func (s *State) indexNewAddresses(next *plan.Plan) map[netip.Addr]region.Machine
 	return machines
 }
 
-// holdOnRenamedMachines passes each HoldDowntime of a machine that next removes to the machine that gets its address: to the
+// holdOnRenamedMachines is for a plan without UIDs. It passes each HoldDowntime of a machine that next removes to the machine that gets its address: to the
 // added instances of that service with the same port, by occurrence if their count is unchanged, or else to those with a new port.
 func (s *State) holdOnRenamedMachines(next *plan.Plan, carried *records) {
 	newMachines := s.indexNewAddresses(next)
@@ -238,10 +245,11 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 	}
 	for _, takeover := range s.listTakeovers(next, s.HasRules(Version3)) {
 		origin, record := takeover.Origin, &carried.instances[takeover.Destination]
-		// Another port does not undo a retirement. Another machine is the operator's decision.
-		if next.Instances[origin].Machine == next.Instances[takeover.Destination].Machine && next.GetService(origin).Replace != manifest.ReplaceAlways {
+		// Another port or machine name does not undo a retirement. Another machine is the operator's decision.
+		from, to := next.Instances[origin].Machine, next.Instances[takeover.Destination].Machine
+		if (from == to || next.HasUIDs() && next.IsSameHost(from, to)) && next.GetService(origin).Replace != manifest.ReplaceAlways {
 			record.Hold |= carried.instances[origin].Hold & HoldDowntime
-			if downtimes := carried.downtime.downtimes; downtimes != nil && s.HasRules(Version3) {
+			if downtimes := carried.downtime.downtimes; downtimes != nil && s.HasRules(Version3) && from == to {
 				downtimes[takeover.Destination] = downtimes[origin]
 			}
 		}
@@ -253,7 +261,7 @@ func (s *State) holdTakeovers(next *plan.Plan, carried *records) {
 			carried.takeovers = append(carried.takeovers, takeover.Destination)
 		}
 	}
-	if s.HasRules(Version3) && s.downtimeHoldCount > 0 {
+	if s.HasRules(Version3) && s.downtimeHoldCount > 0 && !next.HasUIDs() {
 		s.holdOnRenamedMachines(next, carried)
 	}
 }

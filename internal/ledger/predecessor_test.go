@@ -136,22 +136,21 @@ func TestPlanThatDeclaresThePredecessorAgainEndsTheHold(t *testing.T) {
 }
 
 // P3
-func TestMoveIsRefusedWhileTheFormerPortMayRun(t *testing.T) {
+func TestMovedInstanceWaitsWhileTheFormerPortMayRun(t *testing.T) {
 	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]")
 	l.startInstance("db/0")
 	exit := l.buildReport("db/0", region.PhaseExited)
 	l.changeServices("{name: db, machines: [m1, m2], port: 2}", true, "")
-	moveInstance := func(expectedText string) {
-		activation := l.stagePlan(func(successor *plan.Successor) { successor.Move(regiontest.FindInstance(l.plan, "db/0"), m2, 3) })
-		activation.HoldsTakeovers = true
-		l.expectActivation(activation, expectedText)
-	}
 	if !l.MayRun(regiontest.FindInstance(l.plan, "db/0")) {
 		t.Error("MayRun(db/0) = false while its predecessor has an open grant")
 	}
-	moveInstance("former placement on m1")
+	activation := l.stagePlan(func(successor *plan.Successor) { successor.Move(regiontest.FindInstance(l.plan, "db/0"), m2, 3) })
+	activation.HoldsTakeovers = true
+	l.expectActivation(activation, "")
+	l.applyBatch(Batch{})
+	l.expectWave("db/0", ReasonHeld)
 	l.applyBatch(Batch{Reports: []Report{exit}})
-	moveInstance("")
+	l.expectWave("db/0")
 }
 
 func TestActivationRefusesATakeoverFromAGrantThatOpenedDuringStaging(t *testing.T) {
@@ -201,7 +200,8 @@ func TestRollbackAcrossAPortChangeAndAMoveNeedsAClosedGrant(t *testing.T) {
 		}
 		moveInstance(test.wasMoved)
 		earlier := l.plan
-		l.expectActivation(l.stageManifest(machines+"services: [{name: db, machines: [m1, m2], port: 2}]"), "")
+		declared := regiontest.CompilePlan(t, machines+"services: [{name: db, machines: [m1, m2], port: 2}]")
+		l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Declare(declared, false) }), "")
 		moveInstance(test.isMoved)
 		l.startInstance("db/0")
 		exit := l.buildReport("db/0", region.PhaseExited)

@@ -166,6 +166,9 @@ func (s *Snapshot) holdPossibleTakeovers(compiled *plan.Plan) {
 	}
 }
 
+// HoldAsRetired keeps an instance that a lost plan has put elsewhere from starting until an operator moves or starts it (P3).
+func (s *Snapshot) HoldAsRetired(id region.InstanceID) { s.instances[id].Hold |= HoldDowntime }
+
 // PauseForLostHolds pauses the region if a handover, of which no log tells, may have held an instance as retired (P3).
 func (s *Snapshot) PauseForLostHolds(compiled *plan.Plan) {
 	recovered := deriveState(compiled, s.records)

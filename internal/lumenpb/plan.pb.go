@@ -40,15 +40,13 @@ type EncodedPlan struct {
 	MoveDestinations []uint32               `protobuf:"varint,14,rep,packed,name=move_destinations,json=moveDestinations,proto3" json:"move_destinations,omitempty"`
 	DirectoryHeirs   []uint32               `protobuf:"varint,100,rep,packed,name=directory_heirs,json=directoryHeirs,proto3" json:"directory_heirs,omitempty"`
 	DirectoryOwners  []uint32               `protobuf:"varint,101,rep,packed,name=directory_owners,json=directoryOwners,proto3" json:"directory_owners,omitempty"`
-	// Pairs of a removed row and the row that took over from it. Only the choice of rows for a later plan reads them.
+	// Pairs of a removed row and the row that took over from it. The UIDs of a plan of format version 2 are derived from them.
 	FormerRows []uint32 `protobuf:"varint,310,rep,packed,name=former_rows,json=formerRows,proto3" json:"former_rows,omitempty"`
 	LaterRows  []uint32 `protobuf:"varint,311,rep,packed,name=later_rows,json=laterRows,proto3" json:"later_rows,omitempty"`
 	// False in the plans of earlier releases, which lack these pairs.
 	HasLaterRows bool `protobuf:"varint,312,opt,name=has_later_rows,json=hasLaterRows,proto3" json:"has_later_rows,omitempty"`
 	// Some row that an earlier release removed may lack its pair.
 	HasUntracedRows bool `protobuf:"varint,313,opt,name=has_untraced_rows,json=hasUntracedRows,proto3" json:"has_untraced_rows,omitempty"`
-	// The data directories of the most recently reused rows, oldest first. Only a later move reads them.
-	OrphanDirectories []*PlanDirectory `protobuf:"bytes,314,rep,name=orphan_directories,json=orphanDirectories,proto3" json:"orphan_directories,omitempty"`
 	// The edges from removed services that may still run. They order only stops.
 	RemovedEdges   *PlanEdges `protobuf:"bytes,315,opt,name=removed_edges,json=removedEdges,proto3" json:"removed_edges,omitempty"`
 	ReplaceAfterNs int64      `protobuf:"varint,15,opt,name=replace_after_ns,json=replaceAfterNs,proto3" json:"replace_after_ns,omitempty"`
@@ -61,8 +59,15 @@ type EncodedPlan struct {
 	// A plan file holds this field uncompressed, before the others.
 	PackedColumns   []byte `protobuf:"bytes,250,opt,name=packed_columns,json=packedColumns,proto3" json:"packed_columns,omitempty"`
 	HandoverAfterNs int64  `protobuf:"varint,260,opt,name=handover_after_ns,json=handoverAfterNs,proto3" json:"handover_after_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present, if empty, in every plan of format version 3. That has none of the fields 310 to 314.
+	Identities *PlanIdentities `protobuf:"bytes,320,opt,name=identities,proto3" json:"identities,omitempty"`
+	// These seldom change with the above, and so get sections of their own.
+	UidSeries   *PlanUIDSeries `protobuf:"bytes,321,opt,name=uid_series,json=uidSeries,proto3" json:"uid_series,omitempty"`
+	InstanceIds *PlanNames     `protobuf:"bytes,322,opt,name=instance_ids,json=instanceIds,proto3" json:"instance_ids,omitempty"`
+	// Maps services, with the ordinals that earlier plans without UIDs gave their instances, to the UIDs of those instances.
+	UidAliases    *PlanUIDAliases `protobuf:"bytes,323,opt,name=uid_aliases,json=uidAliases,proto3" json:"uid_aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EncodedPlan) Reset() {
@@ -235,13 +240,6 @@ func (x *EncodedPlan) GetHasUntracedRows() bool {
 	return false
 }
 
-func (x *EncodedPlan) GetOrphanDirectories() []*PlanDirectory {
-	if x != nil {
-		return x.OrphanDirectories
-	}
-	return nil
-}
-
 func (x *EncodedPlan) GetRemovedEdges() *PlanEdges {
 	if x != nil {
 		return x.RemovedEdges
@@ -291,33 +289,68 @@ func (x *EncodedPlan) GetHandoverAfterNs() int64 {
 	return 0
 }
 
-// PlanDirectory is the data directory SERVICE-PORT-NUMBER of a machine.
-type PlanDirectory struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Service uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Machine uint32                 `protobuf:"varint,2,opt,name=machine,proto3" json:"machine,omitempty"`
-	Port    uint32                 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
-	Number  uint32                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	// The present row of the instance that had it last, or -1.
-	User          int32 `protobuf:"zigzag32,5,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+func (x *EncodedPlan) GetIdentities() *PlanIdentities {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
 }
 
-func (x *PlanDirectory) Reset() {
-	*x = PlanDirectory{}
+func (x *EncodedPlan) GetUidSeries() *PlanUIDSeries {
+	if x != nil {
+		return x.UidSeries
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetInstanceIds() *PlanNames {
+	if x != nil {
+		return x.InstanceIds
+	}
+	return nil
+}
+
+func (x *EncodedPlan) GetUidAliases() *PlanUIDAliases {
+	if x != nil {
+		return x.UidAliases
+	}
+	return nil
+}
+
+// PlanIdentities holds the exceptions to the rule that a row's UID is its ordinal in its series. Each group of columns has one length.
+type PlanIdentities struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rows that have the UID of an earlier placement, which may be another row, a reclaimed row, or the same row.
+	InheritingRows    []uint32 `protobuf:"varint,1,rep,packed,name=inheriting_rows,json=inheritingRows,proto3" json:"inheriting_rows,omitempty"`
+	InheritedSeries   []uint32 `protobuf:"varint,2,rep,packed,name=inherited_series,json=inheritedSeries,proto3" json:"inherited_series,omitempty"`
+	InheritedOrdinals []uint32 `protobuf:"varint,3,rep,packed,name=inherited_ordinals,json=inheritedOrdinals,proto3" json:"inherited_ordinals,omitempty"`
+	// The removed rows after which another has had their UID, and those after which another has had their placement.
+	VacatedRows    []uint32 `protobuf:"varint,9,rep,packed,name=vacated_rows,json=vacatedRows,proto3" json:"vacated_rows,omitempty"`
+	SupersededRows []uint32 `protobuf:"varint,4,rep,packed,name=superseded_rows,json=supersededRows,proto3" json:"superseded_rows,omitempty"`
+	// The rows from before the UIDs whose data directories may have the data of another instance.
+	UnattributedRows []uint32 `protobuf:"varint,5,rep,packed,name=unattributed_rows,json=unattributedRows,proto3" json:"unattributed_rows,omitempty"`
+	// The directories from before the UIDs that are not named after their rows.
+	LegacyDirectories  *PlanNames `protobuf:"bytes,6,opt,name=legacy_directories,json=legacyDirectories,proto3" json:"legacy_directories,omitempty"`
+	DirectoryChoices   *PlanNames `protobuf:"bytes,7,opt,name=directory_choices,json=directoryChoices,proto3" json:"directory_choices,omitempty"`
+	FormerMachineNames *PlanNames `protobuf:"bytes,8,opt,name=former_machine_names,json=formerMachineNames,proto3" json:"former_machine_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PlanIdentities) Reset() {
+	*x = PlanIdentities{}
 	mi := &file_lumen_v1_plan_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PlanDirectory) String() string {
+func (x *PlanIdentities) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PlanDirectory) ProtoMessage() {}
+func (*PlanIdentities) ProtoMessage() {}
 
-func (x *PlanDirectory) ProtoReflect() protoreflect.Message {
+func (x *PlanIdentities) ProtoReflect() protoreflect.Message {
 	mi := &file_lumen_v1_plan_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -329,44 +362,247 @@ func (x *PlanDirectory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PlanDirectory.ProtoReflect.Descriptor instead.
-func (*PlanDirectory) Descriptor() ([]byte, []int) {
+// Deprecated: Use PlanIdentities.ProtoReflect.Descriptor instead.
+func (*PlanIdentities) Descriptor() ([]byte, []int) {
 	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *PlanDirectory) GetService() uint32 {
+func (x *PlanIdentities) GetInheritingRows() []uint32 {
 	if x != nil {
-		return x.Service
+		return x.InheritingRows
 	}
-	return 0
+	return nil
 }
 
-func (x *PlanDirectory) GetMachine() uint32 {
+func (x *PlanIdentities) GetInheritedSeries() []uint32 {
 	if x != nil {
-		return x.Machine
+		return x.InheritedSeries
 	}
-	return 0
+	return nil
 }
 
-func (x *PlanDirectory) GetPort() uint32 {
+func (x *PlanIdentities) GetInheritedOrdinals() []uint32 {
 	if x != nil {
-		return x.Port
+		return x.InheritedOrdinals
 	}
-	return 0
+	return nil
 }
 
-func (x *PlanDirectory) GetNumber() uint32 {
+func (x *PlanIdentities) GetVacatedRows() []uint32 {
 	if x != nil {
-		return x.Number
+		return x.VacatedRows
 	}
-	return 0
+	return nil
 }
 
-func (x *PlanDirectory) GetUser() int32 {
+func (x *PlanIdentities) GetSupersededRows() []uint32 {
 	if x != nil {
-		return x.User
+		return x.SupersededRows
 	}
-	return 0
+	return nil
+}
+
+func (x *PlanIdentities) GetUnattributedRows() []uint32 {
+	if x != nil {
+		return x.UnattributedRows
+	}
+	return nil
+}
+
+func (x *PlanIdentities) GetLegacyDirectories() *PlanNames {
+	if x != nil {
+		return x.LegacyDirectories
+	}
+	return nil
+}
+
+func (x *PlanIdentities) GetDirectoryChoices() *PlanNames {
+	if x != nil {
+		return x.DirectoryChoices
+	}
+	return nil
+}
+
+func (x *PlanIdentities) GetFormerMachineNames() *PlanNames {
+	if x != nil {
+		return x.FormerMachineNames
+	}
+	return nil
+}
+
+// PlanUIDSeries says that the ordinals of a service from first_ordinals up to its next entry are of that series. Lower ones are of series 0.
+type PlanUIDSeries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	FirstOrdinals []uint32               `protobuf:"varint,2,rep,packed,name=first_ordinals,json=firstOrdinals,proto3" json:"first_ordinals,omitempty"`
+	Series        []uint32               `protobuf:"varint,3,rep,packed,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanUIDSeries) Reset() {
+	*x = PlanUIDSeries{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanUIDSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanUIDSeries) ProtoMessage() {}
+
+func (x *PlanUIDSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanUIDSeries.ProtoReflect.Descriptor instead.
+func (*PlanUIDSeries) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PlanUIDSeries) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *PlanUIDSeries) GetFirstOrdinals() []uint32 {
+	if x != nil {
+		return x.FirstOrdinals
+	}
+	return nil
+}
+
+func (x *PlanUIDSeries) GetSeries() []uint32 {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+// PlanUIDAliases has one value per alias in each column. All are of series 0.
+type PlanUIDAliases struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Services       []uint32               `protobuf:"varint,1,rep,packed,name=services,proto3" json:"services,omitempty"`
+	FormerOrdinals []uint32               `protobuf:"varint,2,rep,packed,name=former_ordinals,json=formerOrdinals,proto3" json:"former_ordinals,omitempty"`
+	Ordinals       []uint32               `protobuf:"varint,3,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PlanUIDAliases) Reset() {
+	*x = PlanUIDAliases{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanUIDAliases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanUIDAliases) ProtoMessage() {}
+
+func (x *PlanUIDAliases) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanUIDAliases.ProtoReflect.Descriptor instead.
+func (*PlanUIDAliases) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlanUIDAliases) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *PlanUIDAliases) GetFormerOrdinals() []uint32 {
+	if x != nil {
+		return x.FormerOrdinals
+	}
+	return nil
+}
+
+func (x *PlanUIDAliases) GetOrdinals() []uint32 {
+	if x != nil {
+		return x.Ordinals
+	}
+	return nil
+}
+
+// PlanNames maps some rows of a table to strings.
+type PlanNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	Names         *PlanStrings           `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanNames) Reset() {
+	*x = PlanNames{}
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanNames) ProtoMessage() {}
+
+func (x *PlanNames) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanNames.ProtoReflect.Descriptor instead.
+func (*PlanNames) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlanNames) GetRows() []uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *PlanNames) GetNames() *PlanStrings {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type PlanRevision struct {
@@ -379,7 +615,7 @@ type PlanRevision struct {
 
 func (x *PlanRevision) Reset() {
 	*x = PlanRevision{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +627,7 @@ func (x *PlanRevision) String() string {
 func (*PlanRevision) ProtoMessage() {}
 
 func (x *PlanRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[2]
+	mi := &file_lumen_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +640,7 @@ func (x *PlanRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRevision.ProtoReflect.Descriptor instead.
 func (*PlanRevision) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanRevision) GetChangeCount() uint32 {
@@ -432,7 +668,7 @@ type PlanStrings struct {
 
 func (x *PlanStrings) Reset() {
 	*x = PlanStrings{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +680,7 @@ func (x *PlanStrings) String() string {
 func (*PlanStrings) ProtoMessage() {}
 
 func (x *PlanStrings) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[3]
+	mi := &file_lumen_v1_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +693,7 @@ func (x *PlanStrings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStrings.ProtoReflect.Descriptor instead.
 func (*PlanStrings) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanStrings) GetConcatenation() string {
@@ -488,7 +724,7 @@ type PlanDomain struct {
 
 func (x *PlanDomain) Reset() {
 	*x = PlanDomain{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +736,7 @@ func (x *PlanDomain) String() string {
 func (*PlanDomain) ProtoMessage() {}
 
 func (x *PlanDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[4]
+	mi := &file_lumen_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +749,7 @@ func (x *PlanDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDomain.ProtoReflect.Descriptor instead.
 func (*PlanDomain) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanDomain) GetName() string {
@@ -581,7 +817,7 @@ type PlanMachines struct {
 
 func (x *PlanMachines) Reset() {
 	*x = PlanMachines{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +829,7 @@ func (x *PlanMachines) String() string {
 func (*PlanMachines) ProtoMessage() {}
 
 func (x *PlanMachines) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[5]
+	mi := &file_lumen_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +842,7 @@ func (x *PlanMachines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMachines.ProtoReflect.Descriptor instead.
 func (*PlanMachines) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanMachines) GetNames() *PlanStrings {
@@ -718,7 +954,7 @@ type PlanService struct {
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +966,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[6]
+	mi := &file_lumen_v1_plan_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +979,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanService) GetAdmission() uint32 {
@@ -925,7 +1161,7 @@ type PlanPreparation struct {
 
 func (x *PlanPreparation) Reset() {
 	*x = PlanPreparation{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1173,7 @@ func (x *PlanPreparation) String() string {
 func (*PlanPreparation) ProtoMessage() {}
 
 func (x *PlanPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[7]
+	mi := &file_lumen_v1_plan_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1186,7 @@ func (x *PlanPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPreparation.ProtoReflect.Descriptor instead.
 func (*PlanPreparation) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanPreparation) GetEstimateNs() int64 {
@@ -991,7 +1227,7 @@ type PlanInstances struct {
 
 func (x *PlanInstances) Reset() {
 	*x = PlanInstances{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[8]
+	mi := &file_lumen_v1_plan_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1239,7 @@ func (x *PlanInstances) String() string {
 func (*PlanInstances) ProtoMessage() {}
 
 func (x *PlanInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[8]
+	mi := &file_lumen_v1_plan_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1252,7 @@ func (x *PlanInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInstances.ProtoReflect.Descriptor instead.
 func (*PlanInstances) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanInstances) GetRunServices() []uint32 {
@@ -1067,7 +1303,7 @@ type PlanEdges struct {
 
 func (x *PlanEdges) Reset() {
 	*x = PlanEdges{}
-	mi := &file_lumen_v1_plan_proto_msgTypes[9]
+	mi := &file_lumen_v1_plan_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1315,7 @@ func (x *PlanEdges) String() string {
 func (*PlanEdges) ProtoMessage() {}
 
 func (x *PlanEdges) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_plan_proto_msgTypes[9]
+	mi := &file_lumen_v1_plan_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1328,7 @@ func (x *PlanEdges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdges.ProtoReflect.Descriptor instead.
 func (*PlanEdges) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_plan_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanEdges) GetFromDeltas() []int32 {
@@ -1127,8 +1363,7 @@ var File_lumen_v1_plan_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xa7\n" +
-	"\n" +
+	"\x13lumen/v1/plan.proto\x12\blumen.v1\"\xcf\v\n" +
 	"\vEncodedPlan\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
 	"\adomains\x18\x02 \x03(\v2\x14.lumen.v1.PlanDomainR\adomains\x122\n" +
@@ -1152,21 +1387,43 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"later_rows\x18\xb7\x02 \x03(\rR\tlaterRows\x12%\n" +
 	"\x0ehas_later_rows\x18\xb8\x02 \x01(\bR\fhasLaterRows\x12+\n" +
-	"\x11has_untraced_rows\x18\xb9\x02 \x01(\bR\x0fhasUntracedRows\x12G\n" +
-	"\x12orphan_directories\x18\xba\x02 \x03(\v2\x17.lumen.v1.PlanDirectoryR\x11orphanDirectories\x129\n" +
+	"\x11has_untraced_rows\x18\xb9\x02 \x01(\bR\x0fhasUntracedRows\x129\n" +
 	"\rremoved_edges\x18\xbb\x02 \x01(\v2\x13.lumen.v1.PlanEdgesR\fremovedEdges\x12(\n" +
 	"\x10replace_after_ns\x18\x0f \x01(\x03R\x0ereplaceAfterNs\x12&\n" +
 	"\x0ebreaks_fastest\x18\xbe\x01 \x01(\bR\rbreaksFastest\x12&\n" +
 	"\x0eordinal_deltas\x18\xd2\x01 \x01(\fR\rordinalDeltas\x12(\n" +
 	"\x0fbase_generation\x18\xd6\x01 \x01(\rR\x0ebaseGeneration\x12&\n" +
 	"\x0epacked_columns\x18\xfa\x01 \x01(\fR\rpackedColumns\x12+\n" +
-	"\x11handover_after_ns\x18\x84\x02 \x01(\x03R\x0fhandoverAfterNs\"\x83\x01\n" +
-	"\rPlanDirectory\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\amachine\x18\x02 \x01(\rR\amachine\x12\x12\n" +
-	"\x04port\x18\x03 \x01(\rR\x04port\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\rR\x06number\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\x11R\x04user\"G\n" +
+	"\x11handover_after_ns\x18\x84\x02 \x01(\x03R\x0fhandoverAfterNs\x129\n" +
+	"\n" +
+	"identities\x18\xc0\x02 \x01(\v2\x18.lumen.v1.PlanIdentitiesR\n" +
+	"identities\x127\n" +
+	"\n" +
+	"uid_series\x18\xc1\x02 \x01(\v2\x17.lumen.v1.PlanUIDSeriesR\tuidSeries\x127\n" +
+	"\finstance_ids\x18\xc2\x02 \x01(\v2\x13.lumen.v1.PlanNamesR\vinstanceIds\x12:\n" +
+	"\vuid_aliases\x18\xc3\x02 \x01(\v2\x18.lumen.v1.PlanUIDAliasesR\n" +
+	"uidAliasesJ\x06\b\xba\x02\x10\xbb\x02\"\xd9\x03\n" +
+	"\x0ePlanIdentities\x12'\n" +
+	"\x0finheriting_rows\x18\x01 \x03(\rR\x0einheritingRows\x12)\n" +
+	"\x10inherited_series\x18\x02 \x03(\rR\x0finheritedSeries\x12-\n" +
+	"\x12inherited_ordinals\x18\x03 \x03(\rR\x11inheritedOrdinals\x12!\n" +
+	"\fvacated_rows\x18\t \x03(\rR\vvacatedRows\x12'\n" +
+	"\x0fsuperseded_rows\x18\x04 \x03(\rR\x0esupersededRows\x12+\n" +
+	"\x11unattributed_rows\x18\x05 \x03(\rR\x10unattributedRows\x12B\n" +
+	"\x12legacy_directories\x18\x06 \x01(\v2\x13.lumen.v1.PlanNamesR\x11legacyDirectories\x12@\n" +
+	"\x11directory_choices\x18\a \x01(\v2\x13.lumen.v1.PlanNamesR\x10directoryChoices\x12E\n" +
+	"\x14former_machine_names\x18\b \x01(\v2\x13.lumen.v1.PlanNamesR\x12formerMachineNames\"j\n" +
+	"\rPlanUIDSeries\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\x12%\n" +
+	"\x0efirst_ordinals\x18\x02 \x03(\rR\rfirstOrdinals\x12\x16\n" +
+	"\x06series\x18\x03 \x03(\rR\x06series\"q\n" +
+	"\x0ePlanUIDAliases\x12\x1a\n" +
+	"\bservices\x18\x01 \x03(\rR\bservices\x12'\n" +
+	"\x0fformer_ordinals\x18\x02 \x03(\rR\x0eformerOrdinals\x12\x1a\n" +
+	"\bordinals\x18\x03 \x03(\rR\bordinals\"L\n" +
+	"\tPlanNames\x12\x12\n" +
+	"\x04rows\x18\x01 \x03(\rR\x04rows\x12+\n" +
+	"\x05names\x18\x02 \x01(\v2\x15.lumen.v1.PlanStringsR\x05names\"G\n" +
 	"\fPlanRevision\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\rR\vchangeCount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"M\n" +
@@ -1260,42 +1517,52 @@ func file_lumen_v1_plan_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_plan_proto_rawDescData
 }
 
-var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_lumen_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lumen_v1_plan_proto_goTypes = []any{
 	(*EncodedPlan)(nil),     // 0: lumen.v1.EncodedPlan
-	(*PlanDirectory)(nil),   // 1: lumen.v1.PlanDirectory
-	(*PlanRevision)(nil),    // 2: lumen.v1.PlanRevision
-	(*PlanStrings)(nil),     // 3: lumen.v1.PlanStrings
-	(*PlanDomain)(nil),      // 4: lumen.v1.PlanDomain
-	(*PlanMachines)(nil),    // 5: lumen.v1.PlanMachines
-	(*PlanService)(nil),     // 6: lumen.v1.PlanService
-	(*PlanPreparation)(nil), // 7: lumen.v1.PlanPreparation
-	(*PlanInstances)(nil),   // 8: lumen.v1.PlanInstances
-	(*PlanEdges)(nil),       // 9: lumen.v1.PlanEdges
+	(*PlanIdentities)(nil),  // 1: lumen.v1.PlanIdentities
+	(*PlanUIDSeries)(nil),   // 2: lumen.v1.PlanUIDSeries
+	(*PlanUIDAliases)(nil),  // 3: lumen.v1.PlanUIDAliases
+	(*PlanNames)(nil),       // 4: lumen.v1.PlanNames
+	(*PlanRevision)(nil),    // 5: lumen.v1.PlanRevision
+	(*PlanStrings)(nil),     // 6: lumen.v1.PlanStrings
+	(*PlanDomain)(nil),      // 7: lumen.v1.PlanDomain
+	(*PlanMachines)(nil),    // 8: lumen.v1.PlanMachines
+	(*PlanService)(nil),     // 9: lumen.v1.PlanService
+	(*PlanPreparation)(nil), // 10: lumen.v1.PlanPreparation
+	(*PlanInstances)(nil),   // 11: lumen.v1.PlanInstances
+	(*PlanEdges)(nil),       // 12: lumen.v1.PlanEdges
 }
 var file_lumen_v1_plan_proto_depIdxs = []int32{
-	4,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
-	5,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
-	3,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
-	6,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
-	8,  // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
-	9,  // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
-	9,  // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
-	9,  // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
-	9,  // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
-	9,  // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
-	2,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
-	1,  // 11: lumen.v1.EncodedPlan.orphan_directories:type_name -> lumen.v1.PlanDirectory
-	9,  // 12: lumen.v1.EncodedPlan.removed_edges:type_name -> lumen.v1.PlanEdges
-	3,  // 13: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
-	3,  // 14: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
-	3,  // 15: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
-	7,  // 16: lumen.v1.PlanService.prepare:type_name -> lumen.v1.PlanPreparation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 0: lumen.v1.EncodedPlan.domains:type_name -> lumen.v1.PlanDomain
+	8,  // 1: lumen.v1.EncodedPlan.machines:type_name -> lumen.v1.PlanMachines
+	6,  // 2: lumen.v1.EncodedPlan.service_names:type_name -> lumen.v1.PlanStrings
+	9,  // 3: lumen.v1.EncodedPlan.services:type_name -> lumen.v1.PlanService
+	11, // 4: lumen.v1.EncodedPlan.instances:type_name -> lumen.v1.PlanInstances
+	12, // 5: lumen.v1.EncodedPlan.edges:type_name -> lumen.v1.PlanEdges
+	12, // 6: lumen.v1.EncodedPlan.broken_edges:type_name -> lumen.v1.PlanEdges
+	12, // 7: lumen.v1.EncodedPlan.waived_edges:type_name -> lumen.v1.PlanEdges
+	12, // 8: lumen.v1.EncodedPlan.refusal_edges:type_name -> lumen.v1.PlanEdges
+	12, // 9: lumen.v1.EncodedPlan.unused_edges:type_name -> lumen.v1.PlanEdges
+	5,  // 10: lumen.v1.EncodedPlan.revision:type_name -> lumen.v1.PlanRevision
+	12, // 11: lumen.v1.EncodedPlan.removed_edges:type_name -> lumen.v1.PlanEdges
+	1,  // 12: lumen.v1.EncodedPlan.identities:type_name -> lumen.v1.PlanIdentities
+	2,  // 13: lumen.v1.EncodedPlan.uid_series:type_name -> lumen.v1.PlanUIDSeries
+	4,  // 14: lumen.v1.EncodedPlan.instance_ids:type_name -> lumen.v1.PlanNames
+	3,  // 15: lumen.v1.EncodedPlan.uid_aliases:type_name -> lumen.v1.PlanUIDAliases
+	4,  // 16: lumen.v1.PlanIdentities.legacy_directories:type_name -> lumen.v1.PlanNames
+	4,  // 17: lumen.v1.PlanIdentities.directory_choices:type_name -> lumen.v1.PlanNames
+	4,  // 18: lumen.v1.PlanIdentities.former_machine_names:type_name -> lumen.v1.PlanNames
+	6,  // 19: lumen.v1.PlanNames.names:type_name -> lumen.v1.PlanStrings
+	6,  // 20: lumen.v1.PlanMachines.names:type_name -> lumen.v1.PlanStrings
+	6,  // 21: lumen.v1.PlanMachines.addresses:type_name -> lumen.v1.PlanStrings
+	6,  // 22: lumen.v1.PlanMachines.pools:type_name -> lumen.v1.PlanStrings
+	10, // 23: lumen.v1.PlanService.prepare:type_name -> lumen.v1.PlanPreparation
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_plan_proto_init() }
@@ -1309,7 +1576,7 @@ func file_lumen_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_plan_proto_rawDesc), len(file_lumen_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

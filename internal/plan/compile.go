@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -25,6 +26,8 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 		Machines: make([]Machine, len(declared.Machines)),
 		Services: make([]Service, len(declared.Services)),
 	}
+	p.identities = p.identities.clone()
+	maps.Copy(p.identities.formerNames, declared.FormerMachineNames)
 	for id, domain := range declared.Domains {
 		p.Domains[id] = Domain{Name: domain.Name, Parent: domain.Parent, Budget: domain.Budget, HasSharedFeed: domain.HasSharedFeed}
 		p.Domains[id].IsQueryable = declared.Fencing.CanQuery("domain", domain.Name)
@@ -41,6 +44,9 @@ func CompileWithDurations(declared *manifest.Manifest, durations []time.Duration
 		service := &declared.Services[id]
 		p.Services[id] = Service{Name: service.Name, Policy: service.Policy}
 		p.Services[id].deriveLaunchFields(&service.Launch)
+		for index, name := range service.InstanceIDs {
+			p.identities.ids[region.InstanceID(len(p.Instances))+region.InstanceID(index)] = name
+		}
 		for index, instance := range service.Instances {
 			p.Instances = append(p.Instances, Instance{Service: region.ServiceID(id), Machine: instance.Machine, Index: region.InstanceIndex(index), Port: instance.Port})
 		}

@@ -20,17 +20,18 @@ import (
 const largePlanBytes = 256 << 10
 
 // Decode parses and validates the result of Encode. The plan does not alias encoded.
-func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, false) }
+func Decode(encoded []byte) (*Plan, error) { return decodePlan(encoded, nil) }
 
-func decodePlan(encoded []byte, preferCompact bool) (p *Plan, err error) {
+// decodePlan returns the compact form for the agent of machine, unless that is nil.
+func decodePlan(encoded []byte, machine *region.MachineID) (p *Plan, err error) {
 	// An agent's peak memory is here, so each step reuses what the last one has released.
 	collectGarbage := func() {}
-	if preferCompact && len(encoded) > largePlanBytes {
+	if machine != nil && len(encoded) > largePlanBytes {
 		collectGarbage = runtime.GC
 	}
 	message, err := decodeMessage(encoded)
 	if err == nil {
-		p, err = convertMessage(message, preferCompact, collectGarbage)
+		p, err = convertMessage(message, machine, collectGarbage)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
@@ -38,15 +39,12 @@ func decodePlan(encoded []byte, preferCompact bool) (p *Plan, err error) {
 	return p, nil
 }
 
-func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGarbage func()) (*Plan, error) {
+func convertMessage(message *lumenpb.EncodedPlan, machine *region.MachineID, collectGarbage func()) (*Plan, error) {
 	p := &Plan{Region: message.GetRegion(), Revision: DecodeRevision(message.GetRevision()), BaseGeneration: region.Generation(message.GetBaseGeneration())}
 	p.ReplaceAfter = cmp.Or(max(0, time.Duration(message.GetReplaceAfterNs())), manifest.DefaultReplaceAfter)
 	p.HandoverAfter = max(0, time.Duration(message.GetHandoverAfterNs()))
 	if message.GetBreaksFastest() {
 		p.BreakCycles = manifest.BreakFastest
-	}
-	if preferCompact {
-		message.OrphanDirectories = nil
 	}
 	collectGarbage()
 	columns, err := takeColumns(message)
@@ -57,12 +55,12 @@ func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGar
 	decodeInstances := func(message *lumenpb.EncodedPlan) error {
 		message.Machines, message.Services = nil, nil
 		collectGarbage()
-		return p.decodeInstances(message, columns, preferCompact)
+		return p.decodeInstances(message, columns, machine != nil)
 	}
+	decodeIdentities := func(message *lumenpb.EncodedPlan) error { return p.decodeIdentities(message, machine) }
 	// Each table refers only to those before it.
 	for _, decodeTable := range []func(*lumenpb.EncodedPlan) error{
-		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeDirectoryOwners, p.decodeLaterRows,
-		p.decodeOrphanDirectories,
+		p.decodeDomains, p.decodeMachines, p.decodeServices, decodeInstances, p.decodeEdgeLists, p.decodeMoves, p.decodeLegacyRecords, decodeIdentities,
 	} {
 		if err := decodeTable(message); err != nil {
 			return nil, err
@@ -73,6 +71,10 @@ func convertMessage(message *lumenpb.EncodedPlan, preferCompact bool, collectGar
 		return nil, err
 	}
 	if err := p.checkEdgesUnique(); err != nil {
+		return nil, err
+	}
+	p.indexUIDs()
+	if err := p.checkUIDsUnique(); err != nil {
 		return nil, err
 	}
 	return p, nil

@@ -1,23 +1,18 @@
 package plan
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/lumenpb"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// GetDirectoryOwner returns the instance after which the data directory of id is named: itself, unless it
-// has taken over from one of its service and machine with another port. No two declared instances share an owner.
-func (p *Plan) GetDirectoryOwner(id region.InstanceID) region.InstanceID {
-	if owner, isInherited := p.directoryOwners[id]; isInherited {
-		return owner
+// SharesDirectory reports whether two rows of one machine have the same data directory. No two declared ones do.
+func (p *Plan) SharesDirectory(a, b region.InstanceID) bool {
+	if p.lacksUIDs {
+		return p.GetDirectoryOwner(a) == p.GetDirectoryOwner(b)
 	}
-	return id
+	return a == b || (!p.IsFirstPlacement(a) || !p.IsFirstPlacement(b)) && p.GetServiceID(a) == p.GetServiceID(b) && p.GetUID(a) == p.GetUID(b)
 }
 
 // ListPortChanges pairs, in the order of their indexes, the instances of one service and machine that next
@@ -68,6 +63,11 @@ func ListAddedInstances(active, next *Plan) (added []region.InstanceID) {
 
 // ListDirectoryTransfers pairs each instance that next removes from active with the added one that has its data directory.
 func ListDirectoryTransfers(active, next *Plan) (transfers []Move) {
+	if next.HasUIDs() {
+		return slices.DeleteFunc(ListContinuations(active, next), func(move Move) bool {
+			return next.Instances[move.Origin].Machine != next.Instances[move.Destination].Machine
+		})
+	}
 	origins := map[region.InstanceID]region.InstanceID{} // by owner
 	for _, id := range ListAddedInstances(next, active) {
 		origins[active.GetDirectoryOwner(id)] = id
@@ -82,7 +82,7 @@ func ListDirectoryTransfers(active, next *Plan) (transfers []Move) {
 
 // ListDirectoryChanges returns the rows of active to which next gives another owner, in ascending order.
 func ListDirectoryChanges(active, next *Plan) (ids []region.InstanceID) {
-	for _, owners := range []map[region.InstanceID]region.InstanceID{active.directoryOwners, next.directoryOwners} {
+	for _, owners := range []map[region.InstanceID]region.InstanceID{active.legacy.directoryOwners, next.legacy.directoryOwners} {
 		for id := range owners {
 			if int(id) < len(active.Instances) && active.GetDirectoryOwner(id) != next.GetDirectoryOwner(id) {
 				ids = append(ids, id)
@@ -95,36 +95,26 @@ func ListDirectoryChanges(active, next *Plan) (ids []region.InstanceID) {
 
 // ListDirectoryUsers returns the rows, removed ones and id included, that have the data directory of id.
 func (p *Plan) ListDirectoryUsers(id region.InstanceID) (users []region.InstanceID) {
-	owner := p.GetDirectoryOwner(id)
 	for _, other := range p.ListHostedInstances(p.GetPlacement(id).Machine) {
-		if p.GetDirectoryOwner(other) == owner {
+		if p.SharesDirectory(id, other) {
 			users = append(users, other)
 		}
 	}
 	return users
 }
 
-func (p *Plan) decodeDirectoryOwners(message *lumenpb.EncodedPlan) (err error) {
-	p.directoryOwners, err = p.decodeRowPairs("inherited directories", message.GetDirectoryHeirs(), message.GetDirectoryOwners())
-	return err
-}
-
-func encodeRowPairs(pairs map[region.InstanceID]region.InstanceID) (keys, values []uint32) {
-	for _, id := range slices.Sorted(maps.Keys(pairs)) {
-		keys, values = append(keys, uint32(id)), append(values, uint32(pairs[id]))
+// listDuplicates returns the rows with the service, machine and port of placement, the declared ones first.
+func (p *Plan) listDuplicates(placement Instance) (ids []region.InstanceID) {
+	if int(placement.Machine) >= len(p.Machines) || int(placement.Service) >= len(p.Services) {
+		return nil
 	}
-	return keys, values
-}
-
-func (p *Plan) decodeRowPairs(description string, keys, values []uint32) (pairs map[region.InstanceID]region.InstanceID, _ error) {
-	if len(keys) != len(values) || !column.AreBelow(slices.Concat(keys, values), p.CountInstances()) {
-		return nil, fmt.Errorf("the %d %s are not pairs among the %d instances", len(keys), description, p.CountInstances())
+	removed := p.ListHostedInstances(placement.Machine)[len(p.Machines[placement.Machine].Instances):]
+	for _, candidates := range [][]region.InstanceID{p.ListLocalInstances(placement.Machine, placement.Service), removed} {
+		for _, id := range candidates {
+			if row := p.Instances[id]; row.Service == placement.Service && row.Port == placement.Port {
+				ids = append(ids, id)
+			}
+		}
 	}
-	if len(keys) > 0 {
-		pairs = make(map[region.InstanceID]region.InstanceID, len(keys))
-	}
-	for i, id := range keys {
-		pairs[region.InstanceID(id)] = region.InstanceID(values[i])
-	}
-	return pairs, nil
+	return ids
 }

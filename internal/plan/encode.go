@@ -22,7 +22,10 @@ func (p *Plan) Encode() []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encode the plan of region %q: %v", p.Region, err))
 	}
-	return compressBody(body, columns)
+	if p.lacksUIDs {
+		return compressBody(body, columns, legacyFormatVersion)
+	}
+	return compressBody(body, columns, FormatVersion)
 }
 
 func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
@@ -47,10 +50,10 @@ func (p *Plan) buildMessage() *lumenpb.EncodedPlan {
 	for id := range p.Services {
 		message.Services = append(message.Services, encodeService(&p.Services[id]))
 	}
-	message.DirectoryHeirs, message.DirectoryOwners = encodeRowPairs(p.directoryOwners)
-	message.FormerRows, message.LaterRows = encodeRowPairs(p.laterRows)
-	message.HasLaterRows, message.HasUntracedRows = p.hasLaterRows, p.hasUntracedRows
-	message.OrphanDirectories = column.Map(p.orphanDirectories, encodeDirectory)
+	p.legacy.encode(message)
+	if p.HasUIDs() {
+		p.identities.encode(message)
+	}
 	if len(p.removedEdges) > 0 {
 		message.RemovedEdges = encodeEdges(p.removedEdges)
 	}

@@ -190,7 +190,7 @@ func TestDecodeRejectsInconsistentMessage(t *testing.T) {
 	} {
 		corrupted := compileSample().buildMessage()
 		corrupt(corrupted)
-		if _, err := Decode(compressBody(marshalBody(t, corrupted), nil)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Decode(compressBody(marshalBody(t, corrupted), nil, FormatVersion)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Decode() error = %v, expected one that contains %q", err, expected)
 		}
 	}
@@ -202,7 +202,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(compileSample().Encode())
 	f.Add(marshalBody(f, compileSample().buildMessage()))
 	f.Add(marshalBody(f, compileScatteredSample().buildMessage()))
-	decodeFullBody := func(body []byte) (*Plan, error) { return Decode(compressBody(body, nil)) }
+	decodeFullBody := func(body []byte) (*Plan, error) { return Decode(compressBody(body, nil, FormatVersion)) }
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, decode := range []func([]byte) (*Plan, error){Decode, decodeFullBody} {
 			expected, err := decode(input)

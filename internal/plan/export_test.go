@@ -1,7 +1,4 @@
 package plan
 
-// ClearLaterRows makes a plan one of an earlier release.
-func ClearLaterRows(p *Plan) { p.laterRows, p.orphanDirectories, p.hasLaterRows = nil, nil, false }
-
-// ClearRowPairs is ClearLaterRows for a plan whose predecessors are not traced.
-func ClearRowPairs(p *Plan) { p.laterRows = nil }
+// ClearLaterRows makes a plan without UIDs one of the second release.
+func ClearLaterRows(p *Plan) { p.legacy.laterRows, p.legacy.hasAllLaterRows = nil, false }

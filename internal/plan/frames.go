@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,19 +18,25 @@ import (
 	"lumen.example/lumen.git/internal/lumenpb"
 )
 
-// An encoded plan is formatMagic, one byte of formatVersion, any number of sections, and a checksummed zstd frame.
+// An encoded plan is formatMagic, one byte of its format version, any number of sections, and a checksummed zstd frame.
 // Together they hold a lumenpb.EncodedPlan. Each large table has a section of its own, so that its bytes do not
 // depend on the others, and a small change of the plan is a small change of the file (journal/plan-differences.md).
 const (
-	formatMagic        = "LUMENPLAN"
-	formatVersion byte = 2
+	formatMagic = "LUMENPLAN"
+	// FormatVersion is the newest version that this build reads.
+	FormatVersion byte = 3
+	// legacyFormatVersion is the last without UIDs.
+	legacyFormatVersion byte = 2
 )
 
 // A section is a skippable zstd frame: one of these prefixes, a length, the content and its CRC-32.
 const (
 	columnsMagic = "\x50\x2a\x4d\x18" // the field packed_columns, uncompressed
-	tableMagic   = "\x51\x2a\x4d\x18" // another field, as a zstd frame
+	tableMagic   = "\x51\x2a\x4d\x18" // another field, as a zstd frame unless it is one of uncompressedFields
 )
+
+// uncompressedFields are identities and instance_ids. They can grow with the region, and most moves change them.
+var uncompressedFields = []protowire.Number{320, 322}
 
 // frameMagic begins an ordinary zstd frame.
 const frameMagic = "\x28\xb5\x2f\xfd"
@@ -72,7 +79,7 @@ func splitFields(message []byte) iter.Seq2[protowire.Number, []byte] {
 	}
 }
 
-func compressBody(body, columns []byte) []byte {
+func compressBody(body, columns []byte, version byte) []byte {
 	var tables [][]byte
 	var rest []byte
 	for _, field := range splitFields(body) {
@@ -84,7 +91,7 @@ func compressBody(body, columns []byte) []byte {
 	}
 	compressor := newCompressor(len(tables))
 	compress := func(fields []byte) []byte { return compressor.EncodeAll(fields, nil) }
-	parts := [][]byte{append([]byte(formatMagic), formatVersion)}
+	parts := [][]byte{append([]byte(formatMagic), version)}
 	addSection := func(magic string, content []byte) {
 		header := binary.LittleEndian.AppendUint32([]byte(magic), uint32(len(content)+crc32.Size))
 		parts = append(parts, header, content, binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(content)))
@@ -92,7 +99,13 @@ func compressBody(body, columns []byte) []byte {
 	if len(columns) > 0 {
 		addSection(columnsMagic, columns)
 	}
-	for _, table := range parallel.Map(tables, compress) {
+	encodeTable := func(field []byte) []byte {
+		if number, _, _ := protowire.ConsumeTag(field); slices.Contains(uncompressedFields, number) {
+			return field
+		}
+		return compress(field)
+	}
+	for _, table := range parallel.Map(tables, encodeTable) {
 		addSection(tableMagic, table)
 	}
 	return bytes.Join(append(parts, compress(rest)), nil)
@@ -104,7 +117,7 @@ func splitFile(encoded []byte) (columns []byte, frames [][]byte, err error) {
 	if !found || len(rest) < 2 {
 		return nil, nil, fmt.Errorf("%d bytes do not begin with %q, a version and a body", len(encoded), formatMagic)
 	}
-	if err := diskformat.CheckVersion(rest[0], formatVersion); err != nil {
+	if err := diskformat.CheckVersion(rest[0], FormatVersion); err != nil {
 		return nil, nil, err
 	}
 	columns, rest, err = cutSection(rest[1:], columnsMagic)
@@ -122,7 +135,10 @@ func splitFile(encoded []byte) (columns []byte, frames [][]byte, err error) {
 func decodeFrames(frames [][]byte) (*lumenpb.EncodedPlan, error) {
 	message, remainingBytes := &lumenpb.EncodedPlan{}, maxBodyBytes
 	for _, frame := range frames {
-		fields, err := diskformat.DecompressFrame(frame, uint64(max(0, remainingBytes)))
+		fields, err := frame, error(nil)
+		if bytes.HasPrefix(frame, []byte(frameMagic)) {
+			fields, err = diskformat.DecompressFrame(frame, uint64(max(0, remainingBytes)))
+		}
 		if err == nil {
 			err = proto.UnmarshalOptions{Merge: true}.Unmarshal(fields, message)
 		}

@@ -15,7 +15,7 @@ func TestScaleDownKeepsTheGatedInstanceThatRuns(t *testing.T) {
 	}
 	for expected := range region.InstanceID(2) {
 		successor := plan.NewSuccessor(compileService("m1, m1"), 1)
-		successor.NoteProcesses(func(id region.InstanceID) bool { return id == expected })
+		successor.NoteProcesses(func(id region.InstanceID) bool { return id == expected }, nil)
 		successor.Declare(compileService("m1"), true)
 		next, err := successor.Build()
 		if err != nil {

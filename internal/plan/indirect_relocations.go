@@ -18,6 +18,15 @@ func ListIndirectRelocations(active, next *Plan) (relocations []Move) {
 		isPaired[move.Origin], isPaired[move.Destination] = true, true
 	}
 	getActiveKey, getNextKey := active.buildDeclarationLookup(), next.buildDeclarationLookup()
+	if next.HasUIDs() {
+		return slices.DeleteFunc(ListContinuations(active, next), func(move Move) bool {
+			_, wasMoved := getActiveKey(move.Origin)
+			_, isMoved := getNextKey(move.Destination)
+			service := next.GetService(move.Destination)
+			return isPaired[move.Origin] || !wasMoved && !isMoved || !service.MayHaveData() || len(service.Instances) == 1
+		})
+	}
+	// The rest pairs them as stored entries did.
 	addedByKey := map[Instance][]region.InstanceID{}
 	for _, id := range ListAddedInstances(active, next) {
 		if service := next.GetService(id); !isPaired[id] && service.MayHaveData() && len(service.Instances) > 1 {
@@ -40,10 +49,7 @@ func ListIndirectRelocations(active, next *Plan) (relocations []Move) {
 
 // buildDeclarationLookup returns a function that gives the service and the machine with which the manifest declares an instance.
 func (p *Plan) buildDeclarationLookup() func(region.InstanceID) (key Instance, isMoved bool) {
-	origins := make(map[region.InstanceID]region.InstanceID, len(p.Moves))
-	for _, move := range p.Moves {
-		origins[move.Destination] = move.Origin
-	}
+	origins := p.indexMoveOrigins()
 	return func(id region.InstanceID) (Instance, bool) {
 		origin, isMoved := origins[id]
 		if !isMoved {

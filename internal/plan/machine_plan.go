@@ -18,7 +18,7 @@ import (
 // methods beside it. Edges holds only those from the services that machine has or may replace, and Service.Dependents is nil.
 // The plan may alias encoded.
 func DecodeForMachine(encoded []byte, machine region.MachineID) (*Plan, error) {
-	p, err := decodePlan(encoded, true)
+	p, err := decodePlan(encoded, &machine)
 	if err != nil || int(machine) >= len(p.Machines) {
 		return p, err
 	}
@@ -53,7 +53,7 @@ func (p *Plan) DecodeNextForMachine(encodedActive, encoded []byte, machine regio
 }
 
 // decodePlacementChange returns the small fields and the packed columns of encoded. It returns nil unless those columns,
-// the revision, the base generation and the orphan directories are all that differs from encodedActive.
+// the revision and the base generation are all that differs from encodedActive.
 func decodePlacementChange(encodedActive, encoded []byte) *lumenpb.EncodedPlan {
 	_, activeFrames, activeErr := splitFile(encodedActive)
 	columns, frames, err := splitFile(encoded)
@@ -66,7 +66,7 @@ func decodePlacementChange(encodedActive, encoded []byte) *lumenpb.EncodedPlan {
 	if activeErr != nil || err != nil {
 		return nil
 	}
-	active.Revision, active.BaseGeneration, active.OrphanDirectories = change.Revision, change.BaseGeneration, change.OrphanDirectories
+	active.Revision, active.BaseGeneration = change.Revision, change.BaseGeneration
 	if !proto.Equal(active, change) {
 		return nil
 	}

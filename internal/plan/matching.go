@@ -2,78 +2,85 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
 
-// preference orders the instances that share a service, machine and port, for a manifest that
-// declares fewer of them.
-type preference uint8
-
-const (
-	preferRunningCaller preference = iota // declared and gated: its own scheduler has chosen which duplicate ends
-	preferDeclared
-	preferMoveOrigin
-	preferMoveDestination
-	preferOvertakenOrigin // the manifest declares its destination
-	preferPortHolder      // removed, and no duplicate could start beside its process
-	preferRemoved
-	preferVacated    // its instance has moved to another placement
-	preferSuperseded // a duplicate was declared after it
-)
-
-// placementKey holds a machine above a port.
-type placementKey uint64
-
-func newPlacementKey(machine region.MachineID, port uint16) placementKey {
-	return placementKey(machine)<<16 | placementKey(port)
-}
-
-// sortKey holds a placementKey above an instance ID or a row number. Integers sort three
-// times as fast as structures.
-type sortKey uint64
-
-const numberBits = 26
-
-// These do not compile if the limits of a manifest outgrow a sortKey.
-const (
-	_ sortKey = manifest.MaxMachines << (16 + numberBits)
-	_ sortKey = 1<<numberBits - 2*manifest.MaxInstances
-)
-
-func newSortKey(key placementKey, number region.InstanceID) sortKey {
-	return sortKey(key)<<numberBits | sortKey(number)
-}
-
-func (k sortKey) getPlacement() placementKey   { return placementKey(k >> numberBits) }
-func (k sortKey) getNumber() region.InstanceID { return region.InstanceID(k & (1<<numberBits - 1)) }
-
-// noInstance marks a row that no known instance matches.
-const noInstance = ^region.InstanceID(0)
+// An entry of a manifest continues the first of these instances of its service:
+//
+//  1. The one with its id.
+//  2. One with its machine and port. Entries and instances that have different ids never match.
+//  3. The only one that its machine loses, if it is the only one that the machine gains.
+//  4. The only one of the service, if it is the only entry.
+//
+// If a machine loses and gains instances of a service with data in any other way, the manifest is ambiguous.
 
 // matcherCount goroutines share the services. More would compete with the leader's grants.
 const matcherCount = 4
 
-// matchInstances gives each placement of declared the ID that it had before, or a new one.
+// Ambiguity is a machine on which a manifest does not say which of the added placements continue the removed instances.
+type Ambiguity struct {
+	Removed []region.InstanceID // of the active plan
+	Added   []manifest.Instance
+	// EndsMove says that Removed has moved instances, and that Added is on a machine that one has left.
+	EndsMove bool
+}
+
+// ListAmbiguities follows Declare. The plan then has paired them in the order of their indexes, which only a caller that cannot ask may accept.
+func (s *Successor) ListAmbiguities() []Ambiguity { return s.ambiguities }
+
+// serviceMatcher matches the entries of one service.
+type serviceMatcher struct {
+	*Successor
+	service       *Service // of the next plan
+	rows          []region.InstanceID
+	members       []member
+	isTaken       map[region.InstanceID]bool // by row; true for all the rows of a matched instance
+	origins       map[region.InstanceID]region.InstanceID
+	renames       map[region.MachineID]region.MachineID
+	keepsMoves    bool
+	ambiguities   []Ambiguity
+	isMatchedByID map[region.InstanceIndex]bool
+}
+
 func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves bool) {
-	moves := map[region.ServiceID][]Move{}
-	for _, move := range s.active.Moves {
-		service := s.active.Instances[move.Origin].Service
-		moves[service] = append(moves[service], move)
-	}
+	origins, renames := s.active.indexMoveOrigins(), s.findRenames()
+	membersByService, ambiguitiesByService := make([][]member, len(ids.services)), make([][]Ambiguity, len(ids.services))
 	matchService := func(i int, service region.ServiceID) {
-		keys := make([]placementKey, len(declared.Services[i].Instances))
-		for index, id := range declared.Services[i].Instances {
-			keys[index] = newPlacementKey(ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
+		entries, rows := declared.Services[i].Instances, s.active.listDeclaredRows(service)
+		getPlacement := func(entry region.InstanceID) manifest.Instance {
+			return manifest.Instance{Machine: ids.machines[declared.Instances[entry].Machine], Port: declared.Instances[entry].Port}
 		}
-		if s.hasPlacements(service, keys) {
-			s.next.Services[service].Instances = s.active.Services[service].Instances
-		} else {
-			s.next.Services[service].Instances = s.matchRows(service, keys, moves[service])
+		if slices.EqualFunc(entries, rows, func(entry, row region.InstanceID) bool {
+			return getPlacement(entry) == s.active.GetPlacement(row) && declared.GetManifestID(entry) == s.active.GetManifestID(row)
+		}) {
+			s.next.Services[service].Instances = rows
+			return
 		}
+		m := &serviceMatcher{
+			Successor: s, service: &s.next.Services[service], rows: s.active.listRows(service), origins: origins, keepsMoves: keepsMoves,
+			isTaken: make(map[region.InstanceID]bool, len(rows)), isMatchedByID: map[region.InstanceIndex]bool{},
+		}
+		if m.service.Type != manifest.TypeGated { // its supervisor has the data, and knows nothing of the rename
+			m.renames = renames
+		}
+		m.members = column.Map(entries, func(entry region.InstanceID) member {
+			placement := getPlacement(entry)
+			return member{service, declared.Instances[entry].Index, noInstance, nil, placement, placement, declared.GetManifestID(entry)}
+		})
+		m.matchIDs(service)
+		m.matchPlacements()
+		m.matchPortChanges(rows)
+		m.matchOnlyInstance(rows)
+		m.keepMoves()
+		m.service.Instances = make([]region.InstanceID, len(entries))
+		membersByService[i], ambiguitiesByService[i] = m.members, m.ambiguities
 	}
 	var matchers sync.WaitGroup
 	for first := range matcherCount {
@@ -84,118 +91,293 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 		})
 	}
 	matchers.Wait()
-	allocator := s.newRowAllocator()
-	for i, service := range ids.services {
-		matched := s.next.Services[service].Instances
-		for index, id := range declared.Services[i].Instances {
-			if matched[index] == noInstance {
-				matched[index] = allocator.allocateRow(service, ids.machines[declared.Instances[id].Machine], declared.Instances[id].Port)
+	s.ambiguities = slices.Concat(ambiguitiesByService...)
+	s.assignRows(slices.Concat(membersByService...))
+}
+
+// findRenames returns the new ID of each machine that the next plan lacks, if a machine that it adds is renamed from it or has its address.
+// A mere successor at the address then has no directory with those UIDs, so taking it for the same host is harmless.
+func (s *Successor) findRenames() map[region.MachineID]region.MachineID {
+	active, p := s.active, s.next
+	added := map[string]region.MachineID{} // by former name or by address
+	for id := range region.MachineID(len(p.Machines)) {
+		if machine := &p.Machines[id]; !machine.IsRemoved && (!active.HasMachine(id, machine.Name) || active.Machines[id].IsRemoved) {
+			added["address "+machine.Address.String()], added["name "+strings.ToLower(p.GetFormerName(id))] = id, id
+		}
+	}
+	renames := map[region.MachineID]region.MachineID{}
+	for id := range region.MachineID(len(active.Machines)) {
+		if former := &active.Machines[id]; len(added) > 0 && p.Machines[id].IsRemoved {
+			if renamed, exists := added["name "+strings.ToLower(former.Name)]; exists {
+				renames[id] = renamed
+			} else if renamed, exists := added["address "+former.Address.String()]; exists && former.Address.IsValid() && p.GetFormerName(renamed) == "" {
+				renames[id] = renamed
 			}
 		}
 	}
-	s.next.Moves = slices.DeleteFunc(s.next.Moves, func(move Move) bool { return !keepsMoves || !s.repeatMove(move) })
+	return renames
 }
 
-// matchRows returns, for each of keys, a row of service or noInstance. A matched destination ends its move.
-// The origin then gives way to another destination at its placement, which may end the next move.
-func (s *Successor) matchRows(service region.ServiceID, keys []placementKey, moves []Move) []region.InstanceID {
-	preferences, origins := map[region.InstanceID]preference{}, map[region.InstanceID]region.InstanceID{}
-	for _, move := range moves {
-		preferences[move.Origin], preferences[move.Destination], origins[move.Destination] = preferMoveOrigin, preferMoveDestination, move.Origin
+// locate returns the placement of a row under the present name of its machine.
+func (m *serviceMatcher) locate(row region.InstanceID) manifest.Instance {
+	placement := m.active.GetPlacement(row)
+	if renamed, isRenamed := m.renames[placement.Machine]; isRenamed {
+		placement.Machine = renamed
 	}
-	getPreference := func(id region.InstanceID) preference {
-		if rank, isMoved := preferences[id]; isMoved {
-			return rank
+	return placement
+}
+
+// findLastRow returns the row in which the same instance is or was last declared, or else row.
+func (m *serviceMatcher) findLastRow(row region.InstanceID) region.InstanceID {
+	if !m.active.identities.isVacated[row] {
+		return row
+	}
+	for _, other := range m.active.ListOtherPlacements(row) {
+		if !m.active.identities.isVacated[other] {
+			return other
 		}
-		return s.getPreference(id)
 	}
-	for {
-		matched, moveCount := matchPlacements(keys, s.listKnownInstances(service, getPreference)), len(origins)
-		for _, id := range matched {
-			if origin, isDestination := origins[id]; isDestination {
-				preferences[origin] = preferOvertakenOrigin
-				delete(origins, id)
+	return row
+}
+
+func (m *serviceMatcher) canContinue(entry *member, row region.InstanceID) bool {
+	return !m.isTaken[row] && (entry.id == "" || m.active.GetManifestID(m.findLastRow(row)) == "")
+}
+
+// setSource lets entry continue the instance of row, or with noInstance none.
+func (m *serviceMatcher) setSource(entry *member, row region.InstanceID) {
+	for i, source := range []region.InstanceID{entry.source, row} {
+		if source == noInstance {
+			continue
+		}
+		m.isTaken[source] = i == 1
+		for _, other := range m.active.ListOtherPlacements(source) {
+			m.isTaken[other] = i == 1
+		}
+	}
+	entry.source = row
+}
+
+func (m *serviceMatcher) matchIDs(service region.ServiceID) {
+	if !slices.ContainsFunc(m.members, func(entry member) bool { return entry.id != "" }) {
+		return
+	}
+	rowsByID, rowsByUID := map[string]region.InstanceID{}, m.active.indexRowsByUID(service)
+	for _, row := range m.rows {
+		rowsByID[m.active.GetManifestID(row)] = row
+	}
+	for _, acceptsUID := range []bool{false, true} {
+		for i := range m.members {
+			entry := &m.members[i]
+			row, isKnown := rowsByID[entry.id]
+			if uid, isUID := region.ParseInstanceUID(entry.id); acceptsUID && isUID {
+				row, isKnown = rowsByUID[uid]
+			}
+			if isKnown && entry.id != "" && entry.source == noInstance && !m.isTaken[row] {
+				m.setSource(entry, row)
+				m.isMatchedByID[entry.index] = true
 			}
 		}
-		if len(origins) == moveCount {
-			return matched
+	}
+}
+
+// rankRow orders the rows of one placement. The last rank is a placement that the instance has left, so it is tried after all the others.
+func (m *serviceMatcher) rankRow(row region.InstanceID) int {
+	last := m.findLastRow(row)
+	origin, isMoved := m.origins[last]
+	return slices.Index([]bool{
+		m.active.IsDeclared(row) && !isMoved && m.service.Type == manifest.TypeGated && m.hasProcess(row), // its own scheduler has chosen which duplicate ends
+		m.active.IsDeclared(row) && !isMoved,
+		isMoved && row == origin,
+		m.active.IsDeclared(row),
+		last == row && m.active.Instances[row].Port != 0 && m.hasProcess(row), // no duplicate could start beside it
+		last == row && !m.active.identities.isSuperseded[row],
+		last == row,
+		true,
+	}, true)
+}
+
+const vacatedRank = 7
+
+// matchPlacements prefers the origin of a move to its destination, unless the manifest declares both.
+func (m *serviceMatcher) matchPlacements() {
+	ranks, rowsByPlacement := make(map[region.InstanceID]int, len(m.rows)), make(map[manifest.Instance][]region.InstanceID, len(m.rows))
+	for _, row := range m.rows {
+		ranks[row], rowsByPlacement[m.locate(row)] = m.rankRow(row), append(rowsByPlacement[m.locate(row)], row)
+	}
+	for _, rows := range rowsByPlacement {
+		slices.SortFunc(rows, func(a, b region.InstanceID) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(a, b)) })
+	}
+	matchEntries := func(isCandidate func(row region.InstanceID) bool) {
+		for _, hasID := range []bool{false, true} {
+			for i := range m.members {
+				if entry := &m.members[i]; entry.source == noInstance && (entry.id != "") == hasID {
+					rows := rowsByPlacement[entry.placement]
+					if index := slices.IndexFunc(rows, func(row region.InstanceID) bool { return isCandidate(row) && m.canContinue(entry, row) }); index >= 0 {
+						if m.setSource(entry, rows[index]); index == 0 && m.active.IsDeclared(rows[0]) { // so that many duplicates take linear time
+							rowsByPlacement[entry.placement] = rows[1:]
+						}
+					}
+				}
+			}
 		}
 	}
-}
-
-// getPreference ranks a row of the active plan to which no move refers.
-func (s *Successor) getPreference(id region.InstanceID) preference {
-	row := s.active.Instances[id]
-	switch _, hasLaterRow := s.active.laterRows[id]; {
-	case !row.IsRemoved && s.active.Services[row.Service].Type == manifest.TypeGated && s.hasProcess(id):
-		return preferRunningCaller
-	case !row.IsRemoved:
-		return preferDeclared
-	case row.Port != 0 && s.hasProcess(id):
-		return preferPortHolder
-	case !hasLaterRow:
-		return preferRemoved
-	case s.active.isSuperseded(id):
-		return preferSuperseded
-	default:
-		return preferVacated
-	}
-}
-
-// hasPlacements reports whether the active plan declares exactly keys for a service, in their order.
-func (s *Successor) hasPlacements(service region.ServiceID, keys []placementKey) bool {
-	return int(service) < len(s.active.Services) && slices.EqualFunc(s.active.Services[service].Instances, keys, func(id region.InstanceID, key placementKey) bool {
-		return newPlacementKey(s.active.Instances[id].Machine, s.active.Instances[id].Port) == key
+	// An instance that has yet to leave its former placement stays there.
+	matchEntries(func(row region.InstanceID) bool {
+		return ranks[row] == vacatedRank && m.awaitsExit(m.findLastRow(row), row)
 	})
+	for isComplete := false; !isComplete; {
+		matchEntries(func(row region.InstanceID) bool {
+			return ranks[row] < vacatedRank && m.active.IsDeclared(m.findLastRow(row))
+		})
+		isComplete = !m.endOvertakenMove(ranks)
+	}
+	matchEntries(func(row region.InstanceID) bool { return ranks[row] < vacatedRank })
+	matchEntries(func(row region.InstanceID) bool { return m.active.IsDeclared(m.findLastRow(row)) })
+	matchEntries(func(region.InstanceID) bool { return true })
+	m.orderDuplicates()
 }
 
-// listKnownInstances returns the rows of a service, sorted by placement, preference and ID.
-func (s *Successor) listKnownInstances(service region.ServiceID, getPreference func(region.InstanceID) preference) []sortKey {
-	if int(service) >= len(s.active.Services) {
-		return nil
+// endOvertakenMove finds an entry without an instance at the destination of a move whose origin another entry has matched.
+// The instance then stays at its destination, and the other entry is matched again.
+func (m *serviceMatcher) endOvertakenMove(ranks map[region.InstanceID]int) (isFound bool) {
+	if len(m.origins) == 0 {
+		return false
 	}
-	ids := s.active.ListServiceInstances(service)
-	known := make([]sortKey, len(ids))
-	for i, id := range ids {
-		instance := s.active.Instances[id]
-		known[i] = newSortKey(newPlacementKey(instance.Machine, instance.Port), id)
-	}
-	slices.Sort(known)
-	for start, end := 0, 0; start < len(known); start = end {
-		for end < len(known) && known[end].getPlacement() == known[start].getPlacement() {
-			end++
+	unmatched := map[manifest.Instance]*member{}
+	for i := range m.members {
+		if entry := &m.members[i]; entry.source == noInstance {
+			unmatched[entry.placement] = entry
 		}
-		slices.SortStableFunc(known[start:end], func(a, b sortKey) int { return cmp.Compare(getPreference(a.getNumber()), getPreference(b.getNumber())) })
 	}
-	return known
+	for i := range m.members {
+		entry := &m.members[i]
+		if entry.source == noInstance || m.isMatchedByID[entry.index] || m.active.IsDeclared(entry.source) {
+			continue
+		}
+		origin, destination := entry.source, m.findLastRow(entry.source)
+		if other := unmatched[m.locate(destination)]; other != nil && other.source == noInstance && (other.id == "" || m.active.GetManifestID(destination) == "") {
+			m.setSource(entry, noInstance)
+			m.setSource(other, destination)
+			ranks[origin], isFound = vacatedRank, true
+		}
+	}
+	return isFound
 }
 
-// matchPlacements returns, for each of keys, a known instance or noInstance. Duplicates take the
-// preferred instances, in the order of their IDs.
-func matchPlacements(keys []placementKey, known []sortKey) []region.InstanceID {
-	rows := make([]sortKey, len(keys))
-	for i, key := range keys {
-		rows[i] = newSortKey(key, region.InstanceID(i))
-	}
-	slices.Sort(rows)
-	matched := slices.Repeat([]region.InstanceID{noInstance}, len(keys))
-	for len(rows) > 0 && len(known) > 0 {
-		switch key := rows[0].getPlacement(); {
-		case key < known[0].getPlacement():
-			rows = rows[1:]
-		case key > known[0].getPlacement():
-			known = known[1:]
-		default:
-			count := 1
-			for count < min(len(rows), len(known)) && rows[count].getPlacement() == key && known[count].getPlacement() == key {
-				count++
-			}
-			slices.SortFunc(known[:count], func(a, b sortKey) int { return cmp.Compare(a.getNumber(), b.getNumber()) })
-			for i, instance := range known[:count] {
-				matched[rows[i].getNumber()] = instance.getNumber()
-			}
-			rows, known = rows[count:], known[count:]
+// orderDuplicates lets the instances of one placement keep their indexes where they can. The others get its entries in the order of their rows.
+func (m *serviceMatcher) orderDuplicates() {
+	duplicates := map[manifest.Instance][]*member{}
+	for i := range m.members {
+		if entry := &m.members[i]; entry.id == "" {
+			duplicates[entry.placement] = append(duplicates[entry.placement], entry)
 		}
 	}
-	return matched
+	for _, entries := range duplicates {
+		if len(entries) == 1 {
+			continue
+		}
+		rows, entriesByIndex := make([]region.InstanceID, len(entries)), map[region.InstanceIndex]*member{}
+		for i, entry := range entries {
+			rows[i], entry.source, entriesByIndex[entry.index] = entry.source, noInstance, entry
+		}
+		slices.Sort(rows)
+		rows = slices.DeleteFunc(rows, func(row region.InstanceID) bool {
+			keepsIndex := m.active.IsDeclared(row) && entriesByIndex[m.active.Instances[row].Index] != nil
+			if keepsIndex {
+				entriesByIndex[m.active.Instances[row].Index].source = row
+			}
+			return keepsIndex
+		})
+		for _, entry := range entries {
+			if entry.source == noInstance {
+				entry.source, rows = rows[0], rows[1:]
+			}
+		}
+	}
+}
+
+// matchPortChanges takes the rows that the active plan declares.
+func (m *serviceMatcher) matchPortChanges(declared []region.InstanceID) {
+	if !m.service.MayHaveData() {
+		return
+	}
+	removed, added := map[region.MachineID][]region.InstanceID{}, map[region.MachineID][]*member{}
+	for i := range m.members {
+		// A removed instance that has ended may be meant, or only its port.
+		if entry := &m.members[i]; entry.source == noInstance ||
+			!m.isMatchedByID[entry.index] && !m.active.IsDeclared(m.findLastRow(entry.source)) && !m.hasProcess(entry.source) {
+			added[entry.placement.Machine] = append(added[entry.placement.Machine], entry)
+		}
+	}
+	var moved []region.InstanceID
+	for _, row := range declared {
+		machine := m.locate(row).Machine
+		if origin, isMoved := m.origins[row]; isMoved {
+			if moved = append(moved, row); len(added[m.locate(origin).Machine]) > 0 && (!m.keepsMoves || m.next.Machines[machine].IsRemoved) {
+				machine = m.locate(origin).Machine
+			}
+		}
+		if !m.isTaken[row] && len(added[machine]) > 0 {
+			removed[machine] = append(removed[machine], row)
+		}
+	}
+	for _, machine := range slices.Sorted(maps.Keys(removed)) {
+		m.pairOnMachine(removed[machine], added[machine])
+	}
+	// One moved instance may have been paired on the machine that another has left, so the two loops may match different moves.
+	abandoned := slices.DeleteFunc(slices.Clone(moved), func(row region.InstanceID) bool { return m.isTaken[row] })
+	for i := 0; i < len(moved) && len(abandoned) > 0; i++ {
+		for _, entry := range added[m.locate(m.origins[moved[i]]).Machine] {
+			if entry.source == noInstance && m.canContinue(entry, abandoned[0]) {
+				m.ambiguities = append(m.ambiguities, Ambiguity{abandoned, []manifest.Instance{entry.placement}, true})
+			}
+		}
+	}
+}
+
+func (m *serviceMatcher) pairOnMachine(removed []region.InstanceID, added []*member) {
+	ambiguity, hasOtherMatch := Ambiguity{}, false
+	for _, row := range removed {
+		if slices.ContainsFunc(added, func(entry *member) bool { return m.canContinue(entry, row) }) {
+			ambiguity.Removed = append(ambiguity.Removed, row)
+		}
+	}
+	added = slices.DeleteFunc(slices.Clone(added), func(entry *member) bool {
+		return !slices.ContainsFunc(removed, func(row region.InstanceID) bool { return m.canContinue(entry, row) })
+	})
+	for _, entry := range added {
+		ambiguity.Added, hasOtherMatch = append(ambiguity.Added, entry.placement), hasOtherMatch || entry.source != noInstance
+		if index := slices.IndexFunc(removed, func(row region.InstanceID) bool { return m.canContinue(entry, row) }); index >= 0 {
+			m.setSource(entry, removed[index])
+		}
+	}
+	if hasOtherMatch || len(ambiguity.Removed) > 1 || len(ambiguity.Added) > 1 {
+		m.ambiguities = append(m.ambiguities, ambiguity)
+	}
+}
+
+func (m *serviceMatcher) matchOnlyInstance(declared []region.InstanceID) {
+	if len(declared) == 1 && len(m.members) == 1 && m.service.Type != manifest.TypeGated && m.members[0].source == noInstance && m.canContinue(&m.members[0], declared[0]) {
+		m.setSource(&m.members[0], declared[0])
+	}
+}
+
+// keepMoves leaves a moved instance at its destination while the manifest declares its origin.
+func (m *serviceMatcher) keepMoves() {
+	for i := 0; i < len(m.members) && m.keepsMoves && len(m.origins) > 0; i++ {
+		entry := &m.members[i]
+		if entry.source == noInstance {
+			continue
+		}
+		row := m.findLastRow(entry.source)
+		origin, isMoved := m.origins[row]
+		switch destination := m.locate(row); {
+		case !isMoved || m.next.Machines[destination.Machine].IsRemoved:
+		case m.locate(origin) == entry.placement:
+			entry.placement = destination
+		case m.isMatchedByID[entry.index] && m.service.MayHaveData() && m.locate(origin).Machine == entry.placement.Machine && destination.Machine != entry.placement.Machine:
+			m.ambiguities = append(m.ambiguities, Ambiguity{[]region.InstanceID{row}, []manifest.Instance{entry.placement}, true})
+		}
+	}
 }

@@ -23,74 +23,31 @@ type Placement struct {
 	manifest.Instance
 }
 
-func (p *Plan) buildMovedRow(placement Placement) Instance {
-	return Instance{Service: p.Instances[placement.ID].Service, Machine: placement.Machine, Port: placement.Port}
-}
-
 // MoveAll is Move for several distinct instances.
 func (s *Successor) MoveAll(placements []Placement) {
-	p, origins := s.next, make(map[region.InstanceID]region.InstanceID, len(placements))
-	for _, placement := range placements {
-		origins[placement.ID] = placement.ID
+	active, p, origins := s.active, s.next, s.active.indexMoveOrigins()
+	members, isMoved, isCloned := make([]member, len(placements)), map[region.InstanceID]bool{}, map[region.ServiceID]bool{}
+	for i, placement := range placements {
+		row := active.Instances[placement.ID]
+		origin, wasMoved := origins[placement.ID]
+		if !wasMoved {
+			origin = placement.ID
+		}
+		members[i] = member{row.Service, row.Index, placement.ID, nil, placement.Instance, active.GetPlacement(origin), active.GetManifestID(placement.ID)}
+		if service := &p.Services[row.Service]; !isCloned[row.Service] {
+			service.Instances = slices.Clone(service.Instances)
+		}
+		isMoved[placement.ID], isCloned[row.Service] = true, true
 	}
-	p.Moves = slices.DeleteFunc(p.Moves, func(move Move) bool {
-		_, movesAgain := origins[move.Destination]
-		if movesAgain {
-			origins[move.Destination] = move.Origin
-		}
-		return movesAgain
-	})
-	isCloned, isTaken := map[region.ServiceID]bool{}, map[region.InstanceID]bool{}
-	for _, move := range s.active.Moves {
-		isTaken[move.Origin] = true
-	}
-	var duplicates []region.InstanceID // the reuse of one would give its directory to a moved instance
-	for _, placement := range placements {
-		duplicates = append(duplicates, s.active.listRemovedDuplicates(s.active.buildMovedRow(placement))...)
-		duplicates = append(duplicates, s.listFormerRows(placement.ID, placement.Machine)...)
-		moved, destination := s.active.Instances[placement.ID], origins[placement.ID]
-		if s.active.GetPlacement(destination) != placement.Instance {
-			destination = s.findFormerRow(placement, isTaken)
-		}
-		if destination != noInstance {
-			s.movesToFormerRows = append(s.movesToFormerRows, Move{placement.ID, destination})
-		}
-		service := &p.Services[moved.Service]
-		if !isCloned[moved.Service] {
-			service.Instances, isCloned[moved.Service] = slices.Clone(service.Instances), true
-		}
-		service.Instances[moved.Index], isTaken[destination] = destination, true
-	}
-	allocator := s.newRowAllocator(duplicates...)
-	orphanRows := map[Instance]map[region.InstanceID]region.InstanceID{} // by placement and user
-	for _, placement := range placements {
-		moved := s.active.Instances[placement.ID]
-		destination := &p.Services[moved.Service].Instances[moved.Index]
-		if row := s.active.buildMovedRow(placement); *destination == noInstance {
-			if orphanRows[row] == nil {
-				orphanRows[row] = allocator.restoreOrphanRows(row)
-			}
-			var hasDirectory bool
-			if *destination, hasDirectory = orphanRows[row][placement.ID]; !hasDirectory {
-				*destination = allocator.allocateRow(moved.Service, placement.Machine, placement.Port)
-				s.movesToNewRows = append(s.movesToNewRows, Move{placement.ID, *destination})
-			}
-		}
-		if origin := origins[placement.ID]; origin != *destination {
-			p.Moves = append(p.Moves, Move{origin, *destination})
-		}
-	}
+	p.Moves = slices.DeleteFunc(p.Moves, func(move Move) bool { return isMoved[move.Destination] })
+	s.assignRows(members)
 }
 
-// repeatMove applies an earlier move to matched instances, unless the manifest has overtaken it.
-func (s *Successor) repeatMove(move Move) bool {
-	destination, instances := s.next.Instances[move.Destination], s.next.GetService(move.Origin).Instances
-	index := slices.Index(instances, move.Origin)
-	if index < 0 || slices.Contains(instances, move.Destination) || s.next.Machines[destination.Machine].IsRemoved {
-		return false
+// ChooseDirectory records a decision about the data of the instance that has the index of id in the next plan. It follows any Move.
+func (s *Successor) ChooseDirectory(id region.InstanceID, choice region.DirectoryChoice) {
+	if row := s.active.Instances[id]; choice != "" {
+		s.next.identities.choices[s.next.Services[row.Service].Instances[row.Index]] = choice
 	}
-	instances[index] = move.Destination
-	return true
 }
 
 // ListRelocations returns the instances that a move, or the end of one, gives another placement

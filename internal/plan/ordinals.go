@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"lumen.example/lumen.git/internal/base/column"
@@ -41,6 +42,22 @@ func (p *Plan) GetOrdinal(id region.InstanceID) region.InstanceIndex {
 		}))
 	})
 	return region.InstanceIndex(table.ordinals.Get(int(id)))
+}
+
+// buildOrdinalLookup returns GetOrdinal for the rows of one service. It spares an agent the table of all services.
+func (p *Plan) buildOrdinalLookup(service region.ServiceID) func(region.InstanceID) region.InstanceIndex {
+	if p.compact == nil || p.ordinals == nil || p.ordinals.isStored {
+		return p.GetOrdinal
+	}
+	rows := make([]region.InstanceID, p.CountServiceInstances(service)+int(p.Services[service].RemovedCount))
+	for index := range rows {
+		rows[index] = p.GetInstanceID(service, region.InstanceIndex(index))
+	}
+	slices.Sort(rows)
+	return func(id region.InstanceID) region.InstanceIndex {
+		rank, _ := slices.BinarySearch(rows, id)
+		return region.InstanceIndex(rank)
+	}
 }
 
 // CountOrdinals returns the number of instances that a service has had.

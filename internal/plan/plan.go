@@ -41,16 +41,10 @@ type Plan struct {
 	// removedEdges are the former edges from removed services that may still run.
 	removedEdges []Edge
 	// Moves are the placements that differ from the manifest.
-	Moves []Move
-	// directoryOwners holds the exceptions of GetDirectoryOwner.
-	directoryOwners map[region.InstanceID]region.InstanceID
-	// laterRows has, by removed row, the row to which its instance has since moved, or a duplicate that was declared after it.
-	laterRows    map[region.InstanceID]region.InstanceID
-	hasLaterRows bool // false if an earlier release built the plan
-	// hasUntracedRows is set if laterRows may lack a row that an instance left under an earlier release.
-	hasUntracedRows bool
-	// orphanDirectories are those of the most recently reused rows, oldest first. An agent's plan has none.
-	orphanDirectories []dataDirectory
+	Moves      []Move
+	identities identityTable
+	lacksUIDs  bool // it is of format version 2 or lower
+	legacy     legacyRecords
 	// ReplaceAfter is how long a machine is silent before its instances are lost.
 	ReplaceAfter time.Duration
 	// BaseGeneration is above the generation of every grant of a reclaimed instance, and below that of every grant
@@ -114,6 +108,11 @@ type Service struct {
 	ProbePort         uint16              // that its probe declares at the machine's address; 0 in a plan of an earlier release
 	// MayIgnorePreemption is set for a gated or external service without a stop_command. It can be false in the plans of earlier releases.
 	MayIgnorePreemption bool
+}
+
+// MayHaveData is false for a stateless service, and for one whose supervisor has the data.
+func (s *Service) MayHaveData() bool {
+	return s.Type != manifest.TypeGated && s.Replace != manifest.ReplaceAlways
 }
 
 // Instance is one placement.

@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // A service keeps up to one free row for every spareRowRatio declared ones. Its IDs then stay close
@@ -70,7 +71,7 @@ func (p *Plan) listRemovedInstances(service region.ServiceID) []region.InstanceI
 }
 
 // findLastDuplicate returns the highest ID with the service, machine and port of placement for which isCounted
-// is true, or -1. The data directories of such rows are numbered in the order of their IDs.
+// is true, or -1. Directories without an identity are numbered in the order of these IDs.
 func (p *Plan) findLastDuplicate(placement Instance, isCounted func(region.InstanceID) bool) int {
 	last := -1
 	for _, id := range p.listDuplicates(placement) {
@@ -98,7 +99,7 @@ type rowAllocator struct {
 
 // newRowAllocator needs each Service.Instances of the next plan, with noInstance for the added ones, and its Moves.
 // It reuses none of keptRows.
-func (s *Successor) newRowAllocator(keptRows ...region.InstanceID) *rowAllocator {
+func (s *Successor) newRowAllocator(keptRows []region.InstanceID) *rowAllocator {
 	a := &rowAllocator{Successor: s, spareRows: make([]freeRows, len(s.next.Services)), lastIDs: map[Instance]region.InstanceID{}}
 	if s.isUnused == nil {
 		return a
@@ -107,7 +108,7 @@ func (s *Successor) newRowAllocator(keptRows ...region.InstanceID) *rowAllocator
 	isKept := func(id region.InstanceID) bool { return !isFree[id] }
 	listFreeRows := func(service region.ServiceID) (free []region.InstanceID) {
 		for _, id := range s.active.listRemovedInstances(service) {
-			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) && !s.precedesLaterDuplicate(id) {
+			if isFree[id] && s.active.findLastDuplicate(s.active.Instances[id], isKept) < int(id) {
 				free = append(free, id)
 			}
 		}
@@ -164,7 +165,8 @@ func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	isFree := make([]bool, len(s.active.Instances))
 	for service := range region.ServiceID(len(s.active.Services)) {
 		for _, id := range s.active.listRemovedInstances(service) {
-			isFree[id] = s.isUnused(id)
+			// Without UIDs only its row attributes a directory, and agents have yet to write its identity.
+			isFree[id] = s.isUnused(id) && (s.active.HasUIDs() || !s.active.Services[service].MayHaveData() || s.active.IsRevoked(s.active.Instances[id].Machine))
 		}
 	}
 	keepRows := func(ids ...region.InstanceID) {
@@ -181,14 +183,9 @@ func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	for _, move := range slices.Concat(s.active.Moves, s.next.Moves) {
 		keepRows(move.Origin, move.Destination)
 	}
-	for id := range s.active.laterRows {
-		isFree[id] = isFree[id] && !s.guardsDirectory(id)
-		keepRows(s.listPreferredDuplicates(id)...)
-	}
 	// A directory keeps its name for as long as the heir has a row. On a machine that is gone, two rows would keep each other permanently.
 	var owners []region.InstanceID
-	for heir, owner := range s.active.directoryOwners {
-		isFree[heir] = isFree[heir] && !s.recordsSharedDirectory(heir, owner)
+	for heir, owner := range s.active.legacy.directoryOwners {
 		machine := s.active.Instances[heir].Machine
 		if isGone := isFree[heir] && s.active.IsRevoked(machine) && s.next.Machines[machine].IsRemoved; heir != owner && !isGone {
 			owners = append(owners, owner)
@@ -198,9 +195,9 @@ func (s *Successor) markFreeRows(keptRows []region.InstanceID) []bool {
 	return isFree
 }
 
-// allocateRow returns an ID above those of all duplicates, so that no data directory changes its name.
-func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.MachineID, port uint16) region.InstanceID {
-	p, row := a.next, Instance{Service: service, Machine: machine, Port: port}
+// allocateRow returns an ID above those of all duplicates, so that no row changes its occurrence. Without uid the row gets a new one.
+func (a *rowAllocator) allocateRow(service region.ServiceID, placement manifest.Instance, uid *region.InstanceUID) region.InstanceID {
+	p, machine, row := a.next, placement.Machine, Instance{Service: service, Machine: placement.Machine, Port: placement.Port}
 	minID := region.InstanceID(a.active.findLastDuplicate(row, func(region.InstanceID) bool { return true }) + 1)
 	if lastID, exists := a.lastIDs[row]; exists {
 		minID = lastID + 1
@@ -217,6 +214,9 @@ func (a *rowAllocator) allocateRow(service region.ServiceID, machine region.Mach
 		p.Instances[id] = row
 	} else {
 		id, p.Instances = region.InstanceID(len(p.Instances)), append(p.Instances, row)
+	}
+	if p.identities.deleteRow(id); uid != nil {
+		p.identities.inherited[id] = *uid
 	}
 	a.addedRows, a.lastIDs[row] = append(a.addedRows, id), id
 	return id

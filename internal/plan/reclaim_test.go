@@ -70,12 +70,15 @@ func describeMoves(p *plan.Plan) (lines []string) {
 	for _, move := range p.Moves {
 		lines = append(lines, formatPlacement(p, move.Origin)+" to "+formatPlacement(p, move.Destination))
 	}
-	return lines
+	return slices.Sorted(slices.Values(lines))
 }
 
 func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		versions := []*plan.Plan{drawPlan(t)}
+		versions, legacyCount := []*plan.Plan{drawPlan(t)}, rapid.IntRange(0, 4).Draw(t, "versions without UIDs")
+		if legacyCount > 0 {
+			versions[0] = versions[0].WithoutUIDs()
+		}
 		for range 10 {
 			active, expected := versions[len(versions)-1], drawPlan(t)
 			isUnused := rapid.SliceOfN(rapid.SampledFrom([]bool{true, true, false}), len(active.Instances), len(active.Instances)).Draw(t, "unused")
@@ -86,6 +89,11 @@ func TestReclaimingKeepsDeclarationsDirectoriesAndOrdinals(t *testing.T) {
 				defer successor.RevokeMachines(isAnyMachine, isNoMachine)
 				machine := rapid.IntRange(0, len(active.Machines)-1).Draw(t, "machine")
 				switch hosted, kind := active.Machines[machine].Instances, rapid.IntRange(0, 3).Draw(t, "kind"); {
+				case len(versions) < legacyCount: // so that rows are named after others
+					if expected = nil; len(hosted) > 0 {
+						successor.Move(hosted[0], region.MachineID(machine), 1-active.Instances[hosted[0]].Port)
+					}
+					successor.KeepLegacyFormat()
 				case kind == 3:
 					expected = rapid.SampledFrom(versions).Draw(t, "version")
 					successor.Restore(expected)
@@ -192,7 +200,7 @@ func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
 	}
 	active := compile("old", 1, 2)
 	for _, declared := range []*plan.Plan{
-		compile("old", 3, 2), compile("old", 3, 1), compile("old", 2, 1), compile("new"), compile("new", 1), compile("new", 1, 2, 3),
+		compile("old", 3, 2), compile("old", 3, 1), compile("old", 2, 1), compile("new"), compile("new", 1), compile("new", 1, 2, 3, 4, 5),
 	} {
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })

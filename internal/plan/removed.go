@@ -48,12 +48,21 @@ func (p *Plan) CheckDescent(earlier *Plan, machine region.MachineID) error {
 			return fmt.Errorf("plan %s does not descend from plan %s: it lacks %s", p.Revision, earlier.Revision, earlier.FormatInstance(id))
 		}
 		staysDeclared := p.HasSameInstance(earlier, id) && !earlier.GetInstance(id).IsRemoved && !p.GetInstance(id).IsRemoved
-		if staysDeclared && p.IsOfLaterEpoch(earlier) && p.GetDirectoryOwner(id) != earlier.GetDirectoryOwner(id) {
-			return fmt.Errorf("plan %s does not descend from plan %s: it gives %s the data directory of port %d instead of that of port %d", p.Revision, earlier.Revision,
-				earlier.FormatInstance(id), p.GetPlacement(p.GetDirectoryOwner(id)).Port, earlier.GetPlacement(earlier.GetDirectoryOwner(id)).Port)
+		if staysDeclared && p.IsOfLaterEpoch(earlier) && !p.keepsDirectory(earlier, id) {
+			return fmt.Errorf("plan %s does not descend from plan %s: it gives %s the data of another instance", p.Revision, earlier.Revision, earlier.FormatInstance(id))
 		}
 	}
 	return nil
+}
+
+// keepsDirectory takes a row that both plans declare. An instance that a recovered ledger has added again has a new UID, and takes over the directory.
+func (p *Plan) keepsDirectory(earlier *Plan, id region.InstanceID) bool {
+	if earlier.HasUIDs() {
+		return p.GetUID(id) == earlier.GetUID(id) || p.IsFirstPlacement(id) && earlier.IsFirstPlacement(id)
+	}
+	return slices.ContainsFunc(p.ListDirectoryUsers(id), func(user region.InstanceID) bool {
+		return p.GetDirectoryOwner(user) == earlier.GetDirectoryOwner(id) && (p.OwnsUnlabeledDirectory(user) || p.IsFirstPlacement(id))
+	})
 }
 
 // IsOfLaterEpoch reports whether a recovery of the ledger lies between earlier and the plan. It may have lost

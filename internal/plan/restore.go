@@ -5,86 +5,104 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // Restore replaces all declarations by those of a predecessor of the active plan, and returns the new ID of each
-// service that it declares. What has lost its row since then gets another.
+// service that it declares. Instances are matched by UID. What has lost its row since then gets another.
 func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
-	mapping := s.matchNames(earlier)
+	mapping, origins := s.matchNames(earlier), earlier.indexMoveOrigins()
 	s.replaceDeclarations(earlier, mapping)
-	ids := s.matchEarlierRows(earlier, mapping)
-	convertIDs := func() {
-		for i := range earlier.Services {
-			if service := &earlier.Services[i]; service.Admission != Removed {
-				s.next.Services[mapping.services[i]].Instances = column.Map(service.Instances, func(id region.InstanceID) region.InstanceID { return ids[id] })
-			}
-		}
-		s.next.Moves = nil
-		for _, move := range earlier.Moves {
-			s.next.Moves = append(s.next.Moves, Move{ids[move.Origin], ids[move.Destination]})
-		}
+	getPlacement := func(id region.InstanceID) manifest.Instance {
+		return manifest.Instance{Machine: mapping.machines[earlier.Instances[id].Machine], Port: earlier.Instances[id].Port}
 	}
-	convertIDs()
-	isNeeded := map[region.InstanceID]bool{}
-	var lostHeirs []region.InstanceID // origins of moves that had inherited a directory, and whose rows have been reused
-	for _, move := range earlier.Moves {
-		isNeeded[move.Origin] = true
-		if owner := earlier.GetDirectoryOwner(move.Origin); owner != move.Origin && ids[move.Origin] == noInstance {
-			isNeeded[owner], lostHeirs = true, append(lostHeirs, move.Origin)
-		}
-	}
-	for heir, owner := range earlier.directoryOwners { // the row of the owner names the directory
-		isNeeded[owner] = isNeeded[owner] || earlier.IsDeclared(heir) && !s.active.IsDeclared(ids[heir])
-	}
-	var keptRows []region.InstanceID
-	for service := range region.ServiceID(len(earlier.Services)) {
-		isRestored := func(id region.InstanceID) bool { return isNeeded[id] || earlier.IsDeclared(id) }
-		for _, id := range earlier.listRemovedInstances(service) {
-			if earlier.findLastDuplicate(earlier.Instances[id], isRestored) >= int(id) { // the lower duplicates determine the number of a directory
-				isNeeded[id], keptRows = true, append(keptRows, ids[id])
-			}
-		}
-	}
-	allocator := s.newRowAllocator(keptRows...)
-	for id, row := range earlier.Instances {
-		if ids[id] == noInstance && (!row.IsRemoved || isNeeded[region.InstanceID(id)]) {
-			ids[id] = allocator.allocateRow(mapping.services[row.Service], mapping.machines[row.Machine], row.Port)
-		}
-	}
-	convertIDs()
-	s.restoredOwners = map[region.InstanceID]region.InstanceID{}
-	for id, row := range earlier.Instances {
-		if row.IsRemoved || s.active.IsDeclared(ids[id]) {
+	var members []member
+	for i, service := range mapping.services {
+		if earlier.Services[i].Admission == Removed {
 			continue
 		}
-		if owner := ids[earlier.GetDirectoryOwner(region.InstanceID(id))]; owner != noInstance {
-			s.restoredOwners[ids[id]] = owner
+		rows, restored := earlier.Services[i].Instances, make([]member, len(earlier.Services[i].Instances))
+		for index, id := range rows {
+			m := member{service: service, index: region.InstanceIndex(index), placement: getPlacement(id), origin: getPlacement(id), id: earlier.GetManifestID(id)}
+			if origin, isMoved := origins[id]; isMoved && !earlier.Machines[earlier.Instances[origin].Machine].IsRemoved {
+				m.origin = getPlacement(origin)
+			}
+			restored[index] = m
+		}
+		s.findRestoredSources(earlier, rows, restored)
+		s.next.Services[service].Instances = make([]region.InstanceID, len(rows))
+		for _, m := range restored {
+			if m.source != noInstance && s.active.IsDeclared(m.source) && s.active.GetPlacement(m.source) == m.placement && m.origin == m.placement &&
+				m.id == s.active.GetManifestID(m.source) {
+				s.next.Services[service].Instances[m.index] = m.source
+			} else {
+				members = append(members, m)
+			}
 		}
 	}
-	for _, heir := range lostHeirs {
-		s.restoredOwners[ids[heir]] = ids[earlier.GetDirectoryOwner(heir)]
-	}
+	s.assignRows(members)
 	return mapping.services
 }
 
-// matchEarlierRows returns, by ID of earlier, the active row with the same data directory, or noInstance:
-// the duplicates of a placement are paired in the order of their IDs.
-func (s *Successor) matchEarlierRows(earlier *Plan, mapping idMapping) []region.InstanceID {
-	ids := slices.Repeat([]region.InstanceID{noInstance}, len(earlier.Instances))
-	for service := range region.ServiceID(len(earlier.Services)) {
-		if earlier.Services[service].Admission == Removed {
-			continue
+// findRestoredSources sets the source or the restoredUID of the members of one service, which have rows in earlier.
+func (s *Successor) findRestoredSources(earlier *Plan, rows []region.InstanceID, members []member) {
+	active := s.active
+	var rowsByUID map[region.InstanceUID]region.InstanceID
+	var unknown []int
+	for i, uid := range s.listRestoredUIDs(earlier, rows, members) {
+		m, id, isKnown := &members[i], rows[i], true
+		if m.source = id; !active.HasSameInstance(earlier, id) || active.GetUID(id) != uid {
+			if rowsByUID == nil {
+				rowsByUID = active.indexRowsByUID(m.service)
+			}
+			m.source, isKnown = rowsByUID[uid]
 		}
-		rows := slices.DeleteFunc(slices.Sorted(slices.Values(earlier.ListServiceInstances(service))),
-			func(id region.InstanceID) bool { return earlier.Machines[earlier.Instances[id].Machine].IsRemoved })
-		keys := make([]placementKey, len(rows))
-		for i, id := range rows {
-			keys[i] = newPlacementKey(mapping.machines[earlier.Instances[id].Machine], earlier.Instances[id].Port)
-		}
-		known := s.listKnownInstances(mapping.services[service], func(region.InstanceID) preference { return preferDeclared })
-		for i, id := range matchPlacements(keys, known) {
-			ids[rows[i]] = id
+		if !isKnown {
+			m.source, m.restoredUID, unknown = noInstance, new(uid), append(unknown, i)
 		}
 	}
-	return ids
+	hasData := len(members) > 0 && s.next.Services[members[0].service].MayHaveData()
+	if len(unknown) == 0 || hasData && earlier.HasUIDs() {
+		return
+	}
+	// Without a UID or without data, the instance is the one that has had its row or its placement.
+	isTaken := map[region.InstanceUID]bool{}
+	for _, m := range members {
+		if m.source != noInstance {
+			isTaken[active.GetUID(m.source)] = true
+		}
+	}
+	for _, i := range unknown {
+		m, id := &members[i], rows[i]
+		candidates := active.listDuplicates(Instance{Service: m.service, Machine: m.placement.Machine, Port: m.placement.Port})
+		if hasData {
+			candidates = slices.DeleteFunc(candidates, func(row region.InstanceID) bool {
+				return !active.OwnsUnlabeledDirectory(row) || active.FormatDirectoryName(row) != earlier.FormatDirectoryName(id)
+			})
+		}
+		if index := slices.IndexFunc(candidates, func(row region.InstanceID) bool { return !isTaken[active.GetUID(row)] }); index >= 0 {
+			m.source, isTaken[active.GetUID(candidates[index])] = candidates[index], true
+		} else if hasData {
+			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{m.service, m.index, earlier.FormatDirectoryName(id)})
+		}
+	}
+}
+
+// listRestoredUIDs returns the UID of each of rows. In a plan without UIDs, that is the one which the row's instance got later.
+func (s *Successor) listRestoredUIDs(earlier *Plan, rows []region.InstanceID, members []member) []region.InstanceUID {
+	uids := column.Map(rows, earlier.GetUID)
+	if earlier.HasUIDs() || len(rows) == 0 || s.active.identities.aliases[members[0].service] == nil {
+		return uids
+	}
+	aliases, isTaken := s.active.identities.aliases[members[0].service], map[region.InstanceIndex]bool{}
+	for _, uid := range uids {
+		_, isAlias := aliases[uid.Ordinal]
+		isTaken[uid.Ordinal] = !isAlias
+	}
+	for i, uid := range uids { // two rows that have had one directory in turn have one alias
+		if ordinal, isAlias := aliases[uid.Ordinal]; isAlias && !isTaken[ordinal] {
+			uids[i].Ordinal, isTaken[ordinal] = ordinal, true
+		}
+	}
+	return uids
 }

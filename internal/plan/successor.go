@@ -23,31 +23,41 @@ type Successor struct {
 	firstIssueIndex region.LedgerIndex           // of each reused machine row
 	addedRows       []region.InstanceID
 
-	hasProcess           func(region.InstanceID) bool            // takes a row of active
-	restoredOwners       map[region.InstanceID]region.InstanceID // by row that a rollback adds
-	ambiguousPortChanges []Move
-	movesToNewRows       []Move
-	movesToFormerRows    []Move
+	hasProcess  func(region.InstanceID) bool                  // takes a row of active
+	awaitsExit  func(declared, former region.InstanceID) bool // takes two rows of active with one UID
+	ambiguities []Ambiguity
+
+	keepsLegacyFormat     bool
+	unlabeledDirectories  []unlabeledDirectory
+	unrecordedDirectories []string
 }
 
 // NewSuccessor returns a successor that equals active, which must come from Compile or Decode.
 func NewSuccessor(active *Plan, nonce uint64) *Successor {
+	if active.lacksUIDs {
+		active = active.deriveUIDs()
+	}
 	next := &Plan{
 		Region: active.Region, Revision: Revision{active.Revision.ChangeCount + 1, nonce},
 		Domains: slices.Clone(active.Domains), Machines: slices.Clone(active.Machines), Services: slices.Clone(active.Services),
 		Moves: slices.Clone(active.Moves), ReplaceAfter: active.ReplaceAfter, BaseGeneration: active.BaseGeneration,
-		HandoverAfter: active.HandoverAfter, hasLaterRows: true, hasUntracedRows: active.hasUntracedRows,
+		HandoverAfter: active.HandoverAfter, identities: active.identities.clone(),
 	}
 	const spareRowDivisor = 16 // so that an ordinary change does not copy the table again
 	next.Instances = append(make([]Instance, 0, len(active.Instances)+len(active.Instances)/spareRowDivisor), active.Instances...)
 	for i, list := range next.listEdgeLists() {
 		*list = *active.listEdgeLists()[i]
 	}
-	return &Successor{active: active, next: next, hasProcess: func(region.InstanceID) bool { return false }}
+	return &Successor{
+		active: active, next: next, hasProcess: func(region.InstanceID) bool { return false }, awaitsExit: func(_, _ region.InstanceID) bool { return false },
+	}
 }
 
-// NoteProcesses says which rows of the active plan may have a process, and so keep their data directories. It must precede the change.
-func (s *Successor) NoteProcesses(hasProcess func(region.InstanceID) bool) { s.hasProcess = hasProcess }
+// NoteProcesses says which rows of the active plan may have a process, and which declared ones wait for the process of a former row.
+// A manifest leaves an instance where it runs. It must precede the change.
+func (s *Successor) NoteProcesses(hasProcess func(region.InstanceID) bool, awaitsExit func(declared, former region.InstanceID) bool) {
+	s.hasProcess, s.awaitsExit = hasProcess, awaitsExit
+}
 
 // Declare replaces all declarations by those of a compiled manifest, and returns the new ID of each of
 // its services. Domains, machines and services are matched by name. With keepsMoves, a placement that
@@ -63,6 +73,11 @@ func (s *Successor) Declare(declared *Plan, keepsMoves bool) []region.ServiceID 
 // It must follow Declare or Restore.
 func (s *Successor) DeriveLaunchFields(service region.ServiceID, launch *manifest.Launch) {
 	s.next.Services[service].deriveLaunchFields(launch)
+}
+
+// FormatManifestID is that method of the active plan, also if that has no UIDs yet.
+func (s *Successor) FormatManifestID(id region.InstanceID) string {
+	return s.active.FormatManifestID(id)
 }
 
 // NoteLaunchChange records that a service has other manifest.Launch fields than in the active plan.
@@ -105,8 +120,18 @@ func (s *Successor) Build() (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.assignDirectories()
-	s.assignOrphanDirectories(s.assignLaterRows())
+	if !s.keepsLegacyFormat {
+		s.assignSeries()
+	}
+	p.indexUIDs()
+	if err := p.checkUIDsUnique(); err != nil {
+		return nil, err
+	}
+	s.markSupersededRows()
+	s.carryDirectoryOwners()
+	if err := s.assignLegacyDirectories(); err != nil {
+		return nil, err
+	}
 	s.assignRemovedEdges()
 	s.assignFirstIssueIndexes()
 	return p, nil
@@ -154,6 +179,7 @@ func (p *Plan) assignRemovedIndexes(ids []region.InstanceID, firstIndex int) {
 func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 	p := s.next
 	p.removeAllRows()
+	p.Moves = nil
 	p.ReplaceAfter, p.HandoverAfter = source.ReplaceAfter, source.HandoverAfter
 	for i, domain := range source.Domains {
 		if domain.Parent != region.NoDomain {
@@ -167,6 +193,9 @@ func (s *Successor) replaceDeclarations(source *Plan, ids idMapping) {
 		machine.Domain = ids.domains[machine.Domain]
 		if !machine.IsRemoved {
 			p.Machines[ids.machines[i]] = machine
+			if delete(p.identities.formerNames, ids.machines[i]); source.GetFormerName(region.MachineID(i)) != "" {
+				p.identities.formerNames[ids.machines[i]] = source.GetFormerName(region.MachineID(i))
+			}
 		}
 	}
 	for i, service := range source.Services {

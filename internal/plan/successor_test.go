@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -83,7 +84,8 @@ func buildSuccessor(t rapid.TB, active *plan.Plan, change func(*plan.Successor))
 	return decoded
 }
 
-func checkStableIDs(t *rapid.T, active, next *plan.Plan) {
+// checkStableIDs lets only a rollback exchange the instances of one placement.
+func checkStableIDs(t *rapid.T, active, next *plan.Plan, isRollback bool) {
 	isRemoved, isAdded := map[string]bool{}, map[string]bool{}
 	for i, instance := range next.Instances {
 		id := region.InstanceID(i)
@@ -93,10 +95,21 @@ func checkStableIDs(t *rapid.T, active, next *plan.Plan) {
 		}
 		isRemoved[placement] = isRemoved[placement] || wasDeclared && instance.IsRemoved
 		isAdded[placement] = isAdded[placement] || !wasDeclared && !instance.IsRemoved
-		if isRemoved[placement] && isAdded[placement] {
+		if isRemoved[placement] && isAdded[placement] && !isRollback {
 			t.Fatalf("placement %s is both removed and added", placement)
 		}
 	}
+}
+
+// listUIDs returns the UID of each declared instance by its name.
+func listUIDs(p *plan.Plan) map[string]region.InstanceUID {
+	uids := map[string]region.InstanceUID{}
+	for id := range region.InstanceID(len(p.Instances)) {
+		if p.IsDeclared(id) {
+			uids[p.FormatInstance(id)] = p.GetUID(id)
+		}
+	}
+	return uids
 }
 
 func checkCompactForm(t *rapid.T, full *plan.Plan) {
@@ -108,7 +121,7 @@ func checkCompactForm(t *rapid.T, full *plan.Plan) {
 	for i, expected := range full.Instances {
 		id := region.InstanceID(i)
 		if actual := compact.GetInstance(id); actual != expected || compact.GetInstanceID(actual.Service, actual.Index) != id ||
-			full.GetInstanceID(actual.Service, actual.Index) != id ||
+			full.GetInstanceID(actual.Service, actual.Index) != id || compact.GetUID(id) != full.GetUID(id) ||
 			compact.GetInstanceIndex(actual.Service, id) != actual.Index || compact.CountServiceInstances(actual.Service) != full.CountServiceInstances(actual.Service) {
 			t.Fatalf("compact instance %d is %+v, expected %+v from every accessor", id, actual, expected)
 		}
@@ -125,7 +138,8 @@ func TestSuccessorDeclaresTheManifestUnderStableIDs(t *testing.T) {
 		for range 4 {
 			active, expected := versions[len(versions)-1], drawPlan(t)
 			change := func(successor *plan.Successor) { successor.Declare(expected, true) }
-			if rapid.IntRange(0, 3).Draw(t, "rollback") == 3 {
+			isRollback := rapid.IntRange(0, 3).Draw(t, "rollback") == 3
+			if isRollback {
 				expected = rapid.SampledFrom(versions).Draw(t, "version")
 				change = func(successor *plan.Successor) { successor.Restore(expected) }
 			}
@@ -140,7 +154,10 @@ func TestSuccessorDeclaresTheManifestUnderStableIDs(t *testing.T) {
 			if !slices.Equal(encodedActive, active.Encode()) {
 				t.Fatal("the successor modified the active plan")
 			}
-			checkStableIDs(t, active, next)
+			checkStableIDs(t, active, next, isRollback)
+			if isRollback && !maps.Equal(listUIDs(expected), listUIDs(next)) {
+				t.Fatalf("the rollback gives the UIDs %v, expected %v", listUIDs(next), listUIDs(expected))
+			}
 			checkCompactForm(t, next)
 			versions = append(versions, next)
 		}
@@ -176,7 +193,7 @@ func TestMoveLastsUntilTheManifestOvertakesIt(t *testing.T) {
 		"moved back":    {func(s *plan.Successor) { s.Move(2, 0, 0) }, []region.InstanceID{0, 1}, nil, newMoves(2, 0)},
 		"moved on":      {func(s *plan.Successor) { s.Move(2, 2, 0) }, []region.InstanceID{3, 1}, newMoves(0, 3), newMoves(2, 3)},
 		"adopted":       {func(s *plan.Successor) { s.Declare(compileDatabase(1, 0), true) }, []region.InstanceID{2, 1}, nil, nil},
-		"both declared": {func(s *plan.Successor) { s.Declare(compileDatabase(0, 0, 1), true) }, []region.InstanceID{0, 1, 2}, nil, nil},
+		"both declared": {func(s *plan.Successor) { s.Declare(compileDatabase(0, 0, 1), true) }, []region.InstanceID{3, 1, 2}, nil, nil},
 		"dropped":       {func(s *plan.Successor) { s.Declare(compileDatabase(0), true) }, []region.InstanceID{1}, nil, nil},
 	} {
 		next := buildSuccessor(t, moved, test.change)

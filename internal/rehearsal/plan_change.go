@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
@@ -33,6 +34,14 @@ func DescribePlan(compiled *plan.Plan) (string, error) {
 	}
 	for id, instance := range compiled.Instances {
 		d.Services[instance.Service].Instances[compiled.GetOrdinal(region.InstanceID(id))] = manifest.Instance{Machine: instance.Machine, Port: instance.Port}
+	}
+	if compiled.HasUIDs() {
+		d.Identities = column.Map(d.Services, func(service manifest.Service) []history.Identity {
+			return make([]history.Identity, len(service.Instances))
+		})
+		for id := range region.InstanceID(len(compiled.Instances)) {
+			d.Identities[compiled.Instances[id].Service][compiled.GetOrdinal(id)] = history.Identity{UID: compiled.GetUID(id), HasID: compiled.GetManifestID(id) != ""}
+		}
 	}
 	for _, edge := range compiled.ListDeclaredEdges() {
 		dependencies := &d.OrchestratorDependencies
@@ -113,11 +122,25 @@ func (o *Observer) trackEvent(event *history.Event) {
 		converted := *event
 		converted.Index = o.getIndex(event.Service, event.Index)
 		if converted.Index == removedIndex {
+			if event.Kind == history.ProcessExit && o.passesCompletion(event) {
+				o.followPlan(event.Time)
+			}
 			return
 		}
 		event = &converted
 	}
 	o.tracker.Observe(event)
+}
+
+// passesCompletion reports whether the removed instance of event is a oneshot that has completed for its declared placement.
+func (o *Observer) passesCompletion(event *history.Event) bool {
+	layout := o.checker.Layout()
+	for id := range layout.ListOtherPlacements(layout.LocateInstance(event.Service, event.Index, event.Machine)) {
+		if _, _, isReady := o.checker.GetProcessState(id); isReady && layout.IsDeclared(id) && layout.Services[event.Service].Type == manifest.TypeOneshot {
+			return true
+		}
+	}
+	return false
 }
 
 // followPlan keeps each process in the domain that it started in. A higher idle draw was no decision of

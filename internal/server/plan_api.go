@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,10 +14,8 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/clock"
-	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/consensus"
 	"lumen.example/lumen.git/internal/ledger"
-	"lumen.example/lumen.git/internal/network/agentclient"
 	"lumen.example/lumen.git/internal/network/httpapi"
 	"lumen.example/lumen.git/internal/network/transport"
 	"lumen.example/lumen.git/internal/plan"
@@ -43,6 +40,8 @@ type planChanger struct {
 	latest      *planChangeCall
 	// preparationMutex bounds the memory and CPU time that dry runs take from the leader.
 	preparationMutex sync.Mutex
+	surveyFailure    error // of the last checkUIDSupport
+	surveyTime       time.Time
 }
 
 // planChangeCall outlives its HTTP request, so that a repeat of the request can wait for it.
@@ -107,9 +106,6 @@ func (p *planChanger) startPlanChange(request *client.PlanChange, attribution le
 
 func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.Attribution) (*client.PlanChangeResult, *client.Error) {
 	change, err := p.preparePlanChange(request, attribution)
-	if err == nil {
-		err = p.checkUncertainMoves(change)
-	}
 	if err == nil && request.Sync != nil && !request.DryRun {
 		err = p.syncs.admitSyncChange(request.Sync, change)
 	}
@@ -121,15 +117,6 @@ func (p *planChanger) changePlan(request *client.PlanChange, attribution ledger.
 		return nil, convertPlanError(err)
 	}
 	return &change.Result, nil
-}
-
-func (p *planChanger) checkUncertainMoves(change *planchange.Change) error {
-	const timeout = 30 * time.Second // of all queries together
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	return change.CheckUncertainMoves(func(machine region.MachineID, directoryNames []string) ([]string, error) {
-		return p.newAgentClient().ListUsedDirectories(ctx, agentclient.Locate(change.Next, machine), directoryNames)
-	})
 }
 
 func convertPlanError(err error) *client.Error {
@@ -168,6 +155,7 @@ func (p *planChanger) preparePlanChange(request *client.PlanChange, attribution 
 		return nil, err
 	}
 	base := planchange.Base{State: state, LoadInitial: p.initial.loadFiles, Active: active, Cluster: p.getCluster(), AdaptManifest: p.AdaptManifest}
+	base.CheckUIDSupport = func(isRequired bool) error { return p.checkUIDSupport(state, request.Sync != nil, isRequired) }
 	change, err := planchange.Prepare(base, request, rand.Uint64())
 	if err == nil && change.Next != nil {
 		err = p.checkPlanQuorum(excludeUndeclaredWitnesses(change.Next), request.DryRun)

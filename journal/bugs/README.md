@@ -364,6 +364,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An entry of the base file lost the probe of its own pod](connectors-111-override-loses-its-probe.md)
 - [A static pod whose port change was set aside got a TCP probe](connectors-112-set-aside-pod-loses-its-probe.md)
 - [A probe of the base file got the container port of another mapping](connectors-113-probe-of-another-mapping.md)
+- [A recovery from a backup started a moved instance a second time](repair-107-recover-undoes-a-move.md)
+- [A renamed machine refused a launch beside a sibling's directory](repair-111-renamed-machine-refuses-a-launch.md)
 - [A rename passed a hold to the siblings without a port](repair-112-renamed-machine-holds-healthy-sibling.md)
 - [A reset connection hid the refusal of a certificate](test-reset-hides-a-refused-certificate.md)
 - [A test ran `lumen doctor` before the agents had the new plan](test-doctor-precedes-the-plan.md)

@@ -90,7 +90,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 	} else if !hasSpec { // an adopted process is still watched for its exit
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
-	r.DirectoryName = cmp.Or(r.DirectoryName, s.specs.Load().getDirectoryName(r.Instance, spec))
+	r.DirectoryName = cmp.Or(r.DirectoryName, s.getDirectoryName(r.Instance))
 	spec.Probe = resolveProbe(spec.Probe.SelectRevision(r.Caller.Revision), cmp.Or(r.Caller.Port, spec.Port))
 	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
 	if r.Instance.IsPreparation() {

@@ -18,10 +18,6 @@ type Inspector interface {
 	// CheckLaunches returns, by instance, what would make a launch, an exec probe or a stop_command
 	// fail now. It starts nothing, and its errors quote no command.
 	CheckLaunches() map[region.InstanceID]error
-	// IsDirectoryUsed reports whether an instance may have left data in instances/directoryName.
-	IsDirectoryUsed(directoryName string) bool
-	// ListDirectoryNames returns the entries of instances/.
-	ListDirectoryNames() ([]string, error)
 }
 
 // Diagnosis outlasts an attempt, since a crash loop is in its next attempt when the operator asks.
@@ -80,9 +76,3 @@ func (EmulationInspector) ReadLog(region.InstanceID, client.LogQuery) (client.Lo
 
 // CheckLaunches implements Inspector.
 func (EmulationInspector) CheckLaunches() map[region.InstanceID]error { return nil }
-
-// IsDirectoryUsed implements Inspector.
-func (EmulationInspector) IsDirectoryUsed(string) bool { return false }
-
-// ListDirectoryNames implements Inspector.
-func (EmulationInspector) ListDirectoryNames() ([]string, error) { return []string{}, nil }

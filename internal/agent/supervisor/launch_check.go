@@ -30,7 +30,11 @@ func (s *Supervisor) CheckLaunches() map[region.InstanceID]error {
 	var checks sync.WaitGroup
 	for instance := range s.getSpecs() {
 		checks.Go(func() {
-			if err := s.newAttempt(s.newRecord(region.Grant{Instance: instance}, region.PhaseIdle)).checkCommands(ctx); err != nil {
+			_, err := s.directories.GetDirectory(instance)
+			if err == nil {
+				err = s.newAttempt(s.newRecord(region.Grant{Instance: instance}, region.PhaseIdle)).checkCommands(ctx)
+			}
+			if err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				problems[instance] = err

@@ -1,12 +1,15 @@
 package supervisor
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -26,7 +29,7 @@ type instancePaths struct {
 	directoryName string // of the parent of log and dataDirectory
 }
 
-// nameOwnDirectories names the directory of each row SERVICE-PORT-OCCURRENCE. A plan keeps the occurrence of
+// nameOwnDirectories gives each row the default name SERVICE-PORT-OCCURRENCE. A plan keeps the occurrence of
 // every row that is in use. That of a replacement is SERVICE-rINDEX, which fits in 255 bytes and is no row's name.
 func nameOwnDirectories(specs map[region.InstanceID]Spec) map[region.InstanceID]string {
 	names := make(map[region.InstanceID]string, len(specs))
@@ -52,12 +55,36 @@ func (s *Spec) formatDirectoryPrefix() string {
 	return fmt.Sprintf("%s-%d-", strings.ToLower(s.ServiceName), s.Port)
 }
 
-// getDirectoryName returns the directory that spec gives to instance, or "" if the table lacks its owner.
-func (t *specTable) getDirectoryName(instance region.InstanceID, spec Spec) string {
-	if spec.InheritsDirectory {
-		return t.ownDirectoryNames[spec.DirectoryOwner]
+// listDirectoryRequests completes the request of each spec.
+func listDirectoryRequests(specs map[region.InstanceID]Spec) (requests []instancedir.Request) {
+	names := nameOwnDirectories(specs)
+	for id, spec := range specs {
+		r, owner := spec.Directory, id
+		if spec.InheritsDirectory {
+			owner = spec.DirectoryOwner
+		}
+		r.Instance, r.Service, r.DefaultName = id, strings.ToLower(spec.ServiceName), cmp.Or(r.DefaultName, names[owner])
+		requests = append(requests, r)
 	}
-	return t.ownDirectoryNames[getDirectoryUser(instance)]
+	return requests
+}
+
+// getDirectoryName returns the directory that an instance gets under the active plan, or "" if that lacks it.
+func (s *Supervisor) getDirectoryName(instance region.InstanceID) string {
+	name, _ := s.directories.GetDirectory(getDirectoryUser(instance))
+	return name
+}
+
+// claimDataDirectory is prepareDataDirectory for a launch.
+func (a *attempt) claimDataDirectory() error {
+	if !strings.HasPrefix(a.paths.directoryName, a.spec.formatLegacyPrefix()) {
+		if err := a.supervisor.directories.Claim(getDirectoryUser(a.grant.Instance), a.paths.directoryName); errors.Is(err, instancedir.ErrReassigned) {
+			return errLaunchBlocked // the next grant gets that directory
+		} else if err != nil {
+			return err
+		}
+	}
+	return a.prepareDataDirectory()
 }
 
 func (s *Supervisor) getInstancesDirectory() string {
@@ -66,8 +93,7 @@ func (s *Supervisor) getInstancesDirectory() string {
 
 // buildPaths uses the directory of the active plan. An attempt has that of its record.
 func (s *Supervisor) buildPaths(instance region.InstanceID) instancePaths {
-	table := s.specs.Load()
-	return s.buildRecordPaths(record{Instance: instance, DirectoryName: table.getDirectoryName(instance, table.specs[getDirectoryUser(instance)])})
+	return s.buildRecordPaths(record{Instance: instance, DirectoryName: s.getDirectoryName(instance)})
 }
 
 // findLogPath prefers the log of the instance's newest attempt.
@@ -101,7 +127,7 @@ func (s *Supervisor) buildRecordPaths(r record) instancePaths {
 		record:        statePrefix + recordSuffix,
 		success:       statePrefix + ".success",
 		log:           filepath.Join(directory, "output.log"),
-		dataDirectory: filepath.Join(directory, "data"),
+		dataDirectory: filepath.Join(directory, instancedir.DataDirectory),
 		directoryName: r.DirectoryName,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -17,9 +18,11 @@ type Spec struct {
 	Index       region.InstanceIndex
 	Port        uint16
 	Peers       string // the value of LUMEN_PEERS; empty unless the service has start_together
-	// With InheritsDirectory, the instance uses the directory that is named after DirectoryOwner.
+	// With InheritsDirectory, an earlier release used the directory that is named after DirectoryOwner.
 	InheritsDirectory bool
 	DirectoryOwner    region.InstanceID
+	// Directory has the UID of the instance. A saved record names its directory instead.
+	Directory instancedir.Request `json:"-"`
 	manifest.Policy
 	manifest.Launch
 
@@ -40,6 +43,8 @@ type Config struct {
 	Address      netip.Addr
 	DiscoveryURL string
 	Specs        map[region.InstanceID]Spec
+	// DataDirectories is needed for Specs with UIDs. Open sets its Path and Logger.
+	DataDirectories instancedir.Config
 	// AgentDirectory, if set, is the parent of Directory and holds the agent's keys. A service with its
 	// own user makes it searchable, and its other entries private.
 	AgentDirectory string

@@ -11,14 +11,13 @@ import (
 
 // specTable is immutable.
 type specTable struct {
-	specs             map[region.InstanceID]Spec
-	ownDirectoryNames map[region.InstanceID]string
-	portUsers         map[uint16][]region.InstanceID // by the port of the instance or of its probe
+	specs     map[region.InstanceID]Spec
+	portUsers map[uint16][]region.InstanceID // by the port of the instance or of its probe
 }
 
 func (s *Supervisor) getSpecs() map[region.InstanceID]Spec { return s.specs.Load().specs }
 
-func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
+func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) (awaitScans func()) {
 	portUsers := map[uint16][]region.InstanceID{}
 	for id, spec := range specs {
 		for _, port := range []uint16{spec.Port, spec.Probe.Port} {
@@ -27,7 +26,9 @@ func (s *Supervisor) storeSpecs(specs map[region.InstanceID]Spec) {
 			}
 		}
 	}
-	s.specs.Store(&specTable{specs, nameOwnDirectories(specs), portUsers})
+	awaitScans = s.directories.SetRequests(listDirectoryRequests(specs))
+	s.specs.Store(&specTable{specs, portUsers})
+	return awaitScans
 }
 
 // hasSameProbe compares the probe and all that the command of an exec probe gets.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -19,6 +20,7 @@ type Supervisor struct {
 	identity    identityHash
 	boot        bootHash
 	specs       atomic.Pointer[specTable] // replaces config.Specs
+	directories *instancedir.Store
 	holder      *holderClient
 	stateFiles  *latestQueue[savedState]
 	buildSlots  sync.Map // from buildKey to *buildSlot
@@ -82,7 +84,9 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		firstReadyTimes: map[region.Grant]clock.Instant{},
 		adoptedSpecs:    map[region.Grant]Spec{},
 	}
-	s.storeSpecs(config.Specs)
+	config.DataDirectories.Path, config.DataDirectories.Logger = s.getInstancesDirectory(), config.Logger
+	s.directories = instancedir.NewStore(config.DataDirectories)
+	s.storeSpecs(config.Specs)() // a process without a record is found by its directory
 	s.holder = newHolderClient(s)
 	attempts, session, err := s.recoverAttempts()
 	if err != nil {
@@ -174,6 +178,7 @@ func (s *Supervisor) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.goroutines.Wait()
+	s.directories.Close()
 	s.stopWriters()
 	return nil
 }

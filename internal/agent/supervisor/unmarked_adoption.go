@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -57,6 +58,23 @@ func (s *Supervisor) readUnmarkedGrant(pid int) (grant region.Grant, isFound boo
 		}
 	}
 	return grant, isFound
+}
+
+// readFormerIdentity returns the service and port of a process from an earlier epoch than the plan's, or nil. lumen recover can
+// lose the plan that gave it its ID. A process that has overwritten its environment may still work in its data directory.
+func (a *attempt) readFormerIdentity() *Spec {
+	if a.tree.main == nil || a.grant.Generation.Epoch() >= a.supervisor.config.BaseGeneration.Epoch() {
+		return nil
+	}
+	variables := readVariables(a.record.PID)
+	port, err := strconv.ParseUint(variables["LUMEN_PORT"], 10, 16)
+	if err == nil && variables["LUMEN_SERVICE"] != "" && variables["LUMEN_GENERATION"] == fmt.Sprint(a.grant.Generation) {
+		return &Spec{ServiceName: variables["LUMEN_SERVICE"], Port: uint16(port)}
+	}
+	if identity, _ := instancedir.ReadIdentity(fmt.Sprintf("/proc/%d/cwd/..", a.record.PID)); identity != nil {
+		return &Spec{ServiceName: identity.Service, Port: identity.Port}
+	}
+	return nil
 }
 
 // readVariables returns the variables with which pid started, unless it has overwritten them with a process title.

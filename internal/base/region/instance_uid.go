@@ -10,8 +10,8 @@ import (
 type InstanceUID struct {
 	// Series is 0 for the instances of the first plan that has UIDs. Otherwise it is derived from the ledger's generation, which
 	// rises at each plan change and each lumen recover, and so separates the UIDs whose ordinals a lost or reclaimed plan had used.
-	Series  Generation
-	Ordinal InstanceIndex
+	Series  Generation    `json:"series"`
+	Ordinal InstanceIndex `json:"ordinal"`
 }
 
 // String returns uSERIES-ORDINAL, which is also valid as the id of an instance in a manifest.
@@ -31,3 +31,14 @@ func ParseInstanceUID(text string) (uid InstanceUID, isValid bool) {
 	uid = InstanceUID{Generation(series), InstanceIndex(ordinal)}
 	return uid, uid.String() == text
 }
+
+// DirectoryChoice is an operator's decision about the data of an instance: the name of a directory on its machine, or one of the constants.
+type DirectoryChoice string
+
+// No directory has one of these names.
+const (
+	// ChoiceNewData permits an empty directory beside data of the service whose owner is unknown.
+	ChoiceNewData DirectoryChoice = "new"
+	// ChoiceChecked is ChoiceNewData, except that the instance takes a directory without an identity that has its port.
+	ChoiceChecked DirectoryChoice = "checked"
+)

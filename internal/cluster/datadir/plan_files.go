@@ -44,6 +44,9 @@ func NewPlanFiles(compiled *plan.Plan, launches Launches) *PlanFiles {
 func EncodeManifest(declared *manifest.Manifest, compiled *plan.Plan) (*client.CompiledManifest, error) {
 	launches := CollectLaunches(declared)
 	launches.addNodeDomains(declared)
+	if !compiled.NeedsUIDs() {
+		compiled = compiled.WithoutUIDs()
+	}
 	bundle, err := NewPlanFiles(compiled, launches).BuildBundle()
 	return &client.CompiledManifest{Plan: bundle.Plan, Launches: bundle.Launches}, err
 }

@@ -25,13 +25,7 @@ func (c *Checker) pairOneshots(previous *topology.Topology) {
 		for _, id := range listDeclared(next, service) {
 			isNew := c.instances[id].hasHeir && !c.regainsCompletion(id)
 			c.instances[id].hasHeir = false
-			machine := next.MachineOf[id]
-			index := slices.IndexFunc(removed[machine], func(former region.InstanceID) bool {
-				return !next.HasUIDs() || next.GetIdentity(former).UID == next.GetIdentity(id).UID
-			})
-			if !previous.IsDeclared(id) && index >= 0 {
-				former := removed[machine][index]
-				removed[machine] = slices.Delete(removed[machine], index, index+1)
+			if former, exists := c.findFormerPort(previous, id, removed); exists {
 				c.instances[former].hasHeir, c.instances[former].heirOrdinal = true, next.GetOrdinal(id)
 				c.passCompletion(former)
 			} else if isNew && c.instances[id].ready && c.protocol != nil {
@@ -39,6 +33,25 @@ func (c *Checker) pairOneshots(previous *topology.Topology) {
 			}
 		}
 	}
+}
+
+// findFormerPort returns the instance whose completion id gets if the latest version adds it. With UIDs that may have been
+// removed earlier. Without, it is taken from removed.
+func (c *Checker) findFormerPort(previous *topology.Topology, id region.InstanceID, removed map[region.MachineID][]region.InstanceID) (former region.InstanceID, exists bool) {
+	next, machine := c.layout, c.layout.MachineOf[id]
+	if previous.IsDeclared(id) {
+		return 0, false
+	}
+	if !next.HasUIDs() && len(removed[machine]) > 0 {
+		former, removed[machine] = removed[machine][0], removed[machine][1:]
+		return former, true
+	}
+	for other := range next.ListOtherPlacements(id) {
+		if next.MachineOf[other] == machine && !next.IsReclaimed(other) && !c.instances[other].hasHeir && (!exists || c.instances[other].ready || c.instances[other].live) {
+			former, exists = other, true
+		}
+	}
+	return former, exists
 }
 
 // regainsCompletion reports whether a oneshot that is declared again must get its completion back from its heirs:

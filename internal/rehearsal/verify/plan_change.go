@@ -144,7 +144,7 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 			switch id := next.GetInstanceID(service, region.InstanceIndex(ordinal)); {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
-				isRemoved[placement] = true
+				isRemoved[placement] = isRemoved[placement] || !slices.ContainsFunc(slices.Collect(next.ListOtherPlacements(id)), next.IsDeclared)
 			case !isRemoved[placement] || ordinal < len(previous.Services[service].Instances):
 			case next.HasUIDs() && hasChosenIdentity(next, id):
 			case next.HasUIDs() || !isRollback || !restoresDirectories(next, service, placement):

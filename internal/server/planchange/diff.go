@@ -66,6 +66,7 @@ func describeMachine(compiled *plan.Plan, id int) row {
 		{"name", machine.Name}, {"address", machine.Address}, {"domain", compiled.Domains[machine.Domain].Name},
 		{"idle_watts", machine.IdleWatts}, {"max_starts", machine.MaxStarts}, {"revoked", machine.IsRevoked},
 		{"pool", cmp.Or(machine.Pool, "none")}, {"spare_slots", machine.SpareSlots},
+		{"renamed_from", cmp.Or(compiled.GetFormerName(region.MachineID(id)), "none")},
 	}}
 }
 
@@ -204,15 +205,26 @@ func compareEdges(active, next *plan.Plan) (list client.Differences) {
 
 // compareInstances gives one item for all the instances of a service whose index changes.
 func (b *builder) compareInstances(next *plan.Plan) (list client.Differences) {
-	active := b.Active.Plan
+	active, origins := b.Active.Plan, map[region.InstanceID]string{}
+	for _, continuation := range plan.ListContinuations(active, next) {
+		origins[continuation.Destination] = "continues " + formatPlacement(active, continuation.Origin)
+	}
 	for service := range region.ServiceID(len(next.Services)) {
 		renumberedCount := 0
 		for _, id := range next.ListServiceInstances(service) {
 			switch wasDeclared, isRemoved := active.IsDeclared(id), next.Instances[id].IsRemoved; {
 			case !wasDeclared && !isRemoved:
-				addDifference(&list, client.Added, func() (string, string) { return formatPlacement(next, id), "" })
+				addDifference(&list, client.Added, func() (string, string) { return formatPlacement(next, id), origins[id] })
 			case wasDeclared && isRemoved:
 				addDifference(&list, client.Removed, func() (string, string) { return formatPlacement(active, id), b.State.GetInstance(id).Phase.String() })
+			case wasDeclared && active.GetManifestID(id) != next.GetManifestID(id):
+				addDifference(&list, client.Changed, func() (string, string) {
+					return formatPlacement(next, id), fmt.Sprintf("id %s -> %s", cmp.Or(active.GetManifestID(id), "none"), cmp.Or(next.GetManifestID(id), "none"))
+				})
+			case wasDeclared && active.GetDirectoryChoice(id) != next.GetDirectoryChoice(id):
+				addDifference(&list, client.Changed, func() (string, string) {
+					return formatPlacement(next, id), fmt.Sprintf("data directory %s from its next start", next.GetDirectoryChoice(id))
+				})
 			case wasDeclared && active.Instances[id].Index != next.Instances[id].Index:
 				renumberedCount++
 			}

@@ -1,63 +1,95 @@
 package planchange
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
+// choosePlanFormat keeps a plan without UIDs as it is while a host may not read them.
+func (b *builder) choosePlanFormat(request *client.PlanChange) error {
+	if b.Active.Plan.HasUIDs() || b.CheckUIDSupport == nil {
+		return nil
+	}
+	isRequired := b.declared != nil && b.declared.Plan.NeedsUIDs() || request.Move != nil && (request.Move.Directory != "" || request.Move.NewData)
+	if err := b.CheckUIDSupport(isRequired); err != nil && isRequired {
+		return Refuse("id, renamed_from, --directory and --new-data need plan format %d, but %v; %s", plan.FormatVersion, err, plan.LegacyFormatAdvice)
+	} else if err != nil {
+		b.successor.KeepLegacyFormat()
+	}
+	return nil
+}
+
+var directorySuffixPattern = regexp.MustCompile(`^-\d{1,5}-\d{1,8}$`)
+
+// parseDirectoryChoice takes the move of one instance of a service.
+func parseDirectoryChoice(move *client.Move, service *plan.Service) (region.DirectoryChoice, error) {
+	prefix := strings.ToLower(service.Name)
+	switch suffix, hasPrefix := strings.CutPrefix(move.Directory, prefix); {
+	case move.Directory != "" && move.NewData:
+		return "", errors.New("--directory and --new-data exclude each other")
+	case move.Directory != "" && (!hasPrefix || !directorySuffixPattern.MatchString(suffix)):
+		return "", fmt.Errorf("invalid directory %.80q; expected a name of the form %s-PORT-NUMBER in instances/instances of the machine's agent", move.Directory, prefix)
+	case move.Directory != "":
+		return region.DirectoryChoice(move.Directory), nil
+	case move.NewData:
+		return region.ChoiceNewData, nil
+	case move.DirectoriesChecked:
+		return region.ChoiceChecked, nil
+	}
+	return "", nil
+}
+
 // checkDirectories fails if next may give an instance the data of another. A sync cannot choose between two
 // directories, and its instances have their data with the normal scheduler.
 func (b *builder) checkDirectories(next *plan.Plan, request *client.PlanChange) error {
-	for _, change := range b.successor.ListAmbiguousPortChanges() {
-		hasData := b.State.GetInstance(change.Destination).Generation != 0 && next.GetService(change.Destination).Replace != manifest.ReplaceAlways
-		if row := next.Instances[change.Destination]; hasData && request.Sync == nil {
-			return fmt.Errorf("%s is both a new port for %s and a removed instance with its own data directory; to keep the data of %[2]s, "+
-				"first run lumen move %[2]s %s --port %d; to restore that of the removed instance, declare both and remove %[2]s in a later change",
-				formatLocation(next, change.Destination), b.Active.Plan.FormatInstance(change.Origin), next.Machines[row.Machine].Name, row.Port)
+	for _, ambiguity := range b.successor.ListAmbiguities() {
+		if request.Sync == nil || ambiguity.EndsMove {
+			return b.describeAmbiguity(next, ambiguity)
 		}
 	}
-	if request.Manifest != nil {
-		if err := checkMovedPortChanges(b.Active.Plan, next); err != nil {
-			return err
-		}
+	if unrecorded := b.successor.ListUnrecordedDirectories(); len(unrecorded) > 0 && request.Move != nil && !request.Move.DirectoriesChecked {
+		return fmt.Errorf("until every host is upgraded, the plan does not record whose data may be at the destination: %s; under instances/instances of that agent, "+
+			"make sure that this directory has the instance's own data or none, and then pass --directories-checked", formatNames(unrecorded))
 	}
 	return b.State.CheckDirectoriesKept(next)
 }
 
-// checkMovedPortChanges fails if next ends a move only because the manifest has another port on the former machine.
-// The instance would return there with an empty data directory.
-func checkMovedPortChanges(active, next *plan.Plan) error {
-	hasUser := func(compiled *plan.Plan, row plan.Instance, owner region.InstanceID) bool {
-		return slices.ContainsFunc(compiled.ListLocalInstances(row.Machine, row.Service), func(id region.InstanceID) bool { return compiled.GetDirectoryOwner(id) == owner })
+func (b *builder) describeAmbiguity(next *plan.Plan, ambiguity plan.Ambiguity) error {
+	active, first := b.Active.Plan, ambiguity.Removed[0]
+	ports := column.Map(ambiguity.Added, func(placement manifest.Instance) string { return fmt.Sprint(placement.Port) })
+	subject := fmt.Sprintf("%s on %s at port %s", active.GetService(first).Name, next.Machines[ambiguity.Added[0].Machine].Name, formatNames(ports))
+	if ambiguity.EndsMove {
+		return fmt.Errorf("%s could replace %s, where lumen move has put an instance, without its data; declare its present machine, or pass --revert-moves",
+			subject, formatNames(column.Map(ambiguity.Removed, func(id region.InstanceID) string { return formatPlacement(active, id) })))
 	}
-	// An instance that was moved to a sibling's machine can take over that one's directory, so the two loops may match different moves.
-	abandoned := map[region.ServiceID]region.InstanceID{} // a move's destination on whose machine a directory loses its user
-	for _, move := range active.Moves {
-		destination := active.Instances[move.Destination]
-		losesDirectory := func(id region.InstanceID) bool { return !hasUser(next, destination, active.GetDirectoryOwner(id)) }
-		if !next.IsDeclared(move.Origin) && !next.IsDeclared(move.Destination) && next.Services[destination.Service].MayHaveData() &&
-			slices.ContainsFunc(active.ListLocalInstances(destination.Machine, destination.Service), losesDirectory) {
-			abandoned[destination.Service] = move.Destination
-		}
-	}
-	for _, move := range active.Moves {
-		origin := active.Instances[move.Origin]
-		moved, exists := abandoned[origin.Service]
-		if !exists || next.IsDeclared(move.Origin) {
+	ids := column.Map(ambiguity.Removed, func(id region.InstanceID) string {
+		return fmt.Sprintf("id: %s for %s", b.successor.FormatManifestID(id), formatPlacement(active, id))
+	})
+	return fmt.Errorf("the manifest is ambiguous about the data of %s; to continue an instance, give its entry %s; "+
+		"to end one, remove it in a change of its own; lumen move --port also keeps the data", subject, formatNames(ids))
+}
+
+// listNewInstancesBesideData names the instances with a new UID at a placement where another has left a data directory.
+func listNewInstancesBesideData(active, next *plan.Plan) (names []string) {
+	for _, id := range plan.ListAddedInstances(active, next) {
+		row := next.Instances[id]
+		if !next.GetService(id).MayHaveData() || !next.HasUIDs() || !next.IsFirstPlacement(id) || next.HasSameInstance(active, id) {
 			continue
 		}
-		for _, id := range next.ListLocalInstances(origin.Machine, origin.Service) {
-			if !hasUser(active, origin, next.GetDirectoryOwner(id)) {
-				return fmt.Errorf("lumen move has put %s on %s, and %s would replace it without its data; declare its present machine, "+
-					"or first apply a manifest with its former port and --revert-moves, or one without it",
-					active.FormatInstance(moved), active.Machines[active.Instances[moved].Machine].Name, formatLocation(next, id))
-			}
+		if slices.ContainsFunc(next.ListHostedInstances(row.Machine), func(other region.InstanceID) bool {
+			return next.Instances[other].IsRemoved && next.Instances[other].Service == row.Service && next.Instances[other].Port == row.Port
+		}) {
+			names = append(names, formatPlacement(next, id))
 		}
 	}
-	return nil
+	return names
 }

@@ -1,14 +1,15 @@
 package planchange
 
 import (
+	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
@@ -20,17 +21,28 @@ func (l *testLeader) expectRefusal(request client.PlanChange, expected string) {
 	}
 }
 
-func TestChoiceBetweenTwoUsedDirectoriesIsRefused(t *testing.T) {
+func TestAmbiguousManifestIsRefusedWithTheIDToAdd(t *testing.T) {
 	l := newTestLeader(t)
 	l.applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: 0, Previous: 1, BootID: "second", Nonce: 2}}})
-	l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m2]}")})
 	l.changePlan(client.PlanChange{Manifest: editManifest(t, "80", "90")})
-	l.expectRefusal(client.PlanChange{Manifest: editManifest(t)}, "lumen move db/0 m1 --port 80")
-	owner := l.Active.Plan.GetDirectoryOwner(l.Active.Plan.Services[0].Instances[0])
-	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Port: 80}})
-	next := l.changePlan(client.PlanChange{Manifest: editManifest(t)}).Next
-	if actual := next.GetDirectoryOwner(next.Services[0].Instances[0]); actual != owner {
-		t.Errorf("db/0 has the directory of row %d, expected %d", actual, owner)
+	l.expectRefusal(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m1, m1]}", "80", "70")}, "give its entry id: u0-0 for db/0 on m1:90")
+	next := l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m1, {machine: m1, port: 71, id: u0-0}]}", "80", "70")}).Next
+	if actual := next.GetUID(next.Services[0].Instances[1]); actual != (region.InstanceUID{}) {
+		t.Errorf("db/1 has UID %s, expected u0-0", actual)
+	}
+}
+
+func TestChoiceBetweenAPortChangeAndARemovedInstanceIsRefused(t *testing.T) {
+	l := newTestLeader(t)
+	for _, machines := range []string{"[{machine: m1, port: 70}, {machine: m1, port: 71}]", "[{machine: m1, port: 71}]"} {
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "machines: "+machines)})
+	}
+	request := client.PlanChange{Manifest: compileRegion(t, "machines: [m1], port: 70")}
+	l.expectRefusal(request, "ambiguous about the data of job on m1 at port 70")
+	uid := l.Active.Plan.GetUID(l.Active.Plan.Services[2].Instances[0])
+	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m1", Port: 70}})
+	if next := l.changePlan(request).Next; next.GetUID(next.Services[2].Instances[0]) != uid {
+		t.Errorf("job/0 has UID %s, expected %s", next.GetUID(next.Services[2].Instances[0]), uid)
 	}
 }
 
@@ -41,10 +53,10 @@ func TestPortChangeDoesNotUndoAMove(t *testing.T) {
 	}
 	l.changePlan(client.PlanChange{Manifest: declareJob("port: 70, machines: [m1]")})
 	l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2"}})
-	for _, revertsMoves := range []bool{false, true} {
-		l.expectRefusal(client.PlanChange{Manifest: declareJob("port: 71, machines: [m1]"), RevertMoves: revertsMoves}, "lumen move has put job/0 on m2")
+	for _, fields := range []string{"port: 71, machines: [m1]", "port: 71, machines: [{machine: m1, id: " + l.Active.Plan.FormatManifestID(l.Active.Plan.Services[2].Instances[0]) + "}]"} {
+		l.expectRefusal(client.PlanChange{Manifest: declareJob(fields)}, "could replace job/0 on m2:70, where lumen move has put an instance")
 	}
-	for _, fields := range []string{"port: 70, machines: [m1]", "port: 71, machines: [m2]", "port: 71, machines: [m1, m2]", "port: 71, machines: [m1], replace: always"} {
+	for _, fields := range []string{"port: 70, machines: [m1]", "port: 71, machines: [m1]", "port: 71, machines: [m2]", "port: 71, machines: [m1, m2]", "port: 71, machines: [m1], replace: always"} {
 		if _, err := Prepare(l.Base, &client.PlanChange{Manifest: declareJob(fields), RevertMoves: true}, 1); err != nil {
 			t.Errorf("%s: Prepare() = %v, expected no error", fields, err)
 		}
@@ -59,16 +71,16 @@ func compileRegion(t *testing.T, jobFields string, replacements ...string) *clie
 
 func TestPortChangeDoesNotUndoAMoveToTheMachineOfASibling(t *testing.T) {
 	for presentMachines, moves := range map[string][]client.Move{
-		"[m2, m3]": {{Instance: "job/1", Machine: "m3"}, {Instance: "job/0", Machine: "m2"}},
-		"[m2, m2]": {{Instance: "job/0", Machine: "m2", Port: 60}},
+		"[m2, m3]":                      {{Instance: "job/1", Machine: "m3"}, {Instance: "job/0", Machine: "m2"}},
+		"[{machine: m2, port: 60}, m2]": {{Instance: "job/0", Machine: "m2", Port: 60}},
 	} {
 		l := newTestLeader(t)
 		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]")})
 		for _, move := range moves {
 			l.changePlan(client.PlanChange{Move: &move})
 		}
-		l.expectRefusal(client.PlanChange{Manifest: compileRegion(t, "port: 71, machines: [m1, m2]")}, "m1:71 would replace it without its data")
-		for _, fields := range []string{"port: 70, machines: [m1, m2]", "port: 71, machines: [m2]", "port: 71, machines: " + presentMachines} {
+		l.expectRefusal(client.PlanChange{Manifest: compileRegion(t, "port: 71, machines: [m1, m2]")}, "at port 71")
+		for _, fields := range []string{"port: 70, machines: [m1, m2]", "port: 71, machines: " + presentMachines} {
 			if _, err := Prepare(l.Base, &client.PlanChange{Manifest: compileRegion(t, fields)}, 1); err != nil {
 				t.Errorf("%s after %v: Prepare() = %v, expected no error", fields, moves, err)
 			}
@@ -76,44 +88,75 @@ func TestPortChangeDoesNotUndoAMoveToTheMachineOfASibling(t *testing.T) {
 	}
 }
 
-func TestUncertainMoveNeedsAnUnusedDirectory(t *testing.T) {
+// newUpgradingLeader has a plan without UIDs. Its hosts read them once *isUpgraded is true.
+func newUpgradingLeader(t *testing.T, isUpgraded *bool) *testLeader {
 	l := newTestLeader(t)
-	l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[m1]}, {name: job, machines: [m1]}")})
-	l.Active.Plan.Services[2].ReclaimedCount++ // as after a reuse by an earlier release
-	for _, test := range []struct {
-		usedNames []string
-		failure   error
-		isChecked bool
-		expected  string
-	}{
-		{expected: "<nil>"},
-		{usedNames: []string{"job-0-0"}, expected: "job/0 on m2 gets job-0-0, and there is data in job-0-0"},
-		{failure: io.EOF, expected: "down or too old to check job-0-0, job-* (EOF)"},
-		{failure: io.EOF, isChecked: true, expected: "<nil>"},
-	} {
-		change, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m2", DirectoriesChecked: test.isChecked}}, 1)
-		if err == nil {
-			err = change.CheckUncertainMoves(func(region.MachineID, []string) ([]string, error) { return test.usedNames, test.failure })
+	l.Active = datadir.NewPlanFiles(l.Active.Plan.WithoutUIDs(), l.Active.Launches)
+	l.CheckUIDSupport = func(bool) error {
+		if *isUpgraded {
+			return nil
 		}
-		if !strings.Contains(fmt.Sprint(err), test.expected) {
-			t.Errorf("CheckUncertainMoves() = %v, expected %q", err, test.expected)
+		return errors.New("m2 runs an earlier build")
+	}
+	return l
+}
+
+func TestPlanGetsUIDsOnlyOnceAllHostsReadThem(t *testing.T) {
+	isUpgraded := false
+	l := newUpgradingLeader(t, &isUpgraded)
+	named := client.PlanChange{Manifest: compileRegion(t, "machines: [{machine: m1, id: a}]")}
+	l.expectRefusal(named, "need plan format 3, but m2 runs an earlier build")
+	if l.changePlan(client.PlanChange{Manifest: compileRegion(t, "machines: [m1]")}).Next.HasUIDs() {
+		t.Error("the plan has UIDs before the upgrade has ended")
+	}
+	isUpgraded = true
+	if next := l.changePlan(named).Next; !next.HasUIDs() || next.GetManifestID(next.Services[2].Instances[0]) != "a" {
+		t.Error("the plan lacks the id after the upgrade")
+	}
+}
+
+func TestMoveWithoutUIDsNeedsACheckBesideUnrecordedDirectories(t *testing.T) {
+	for name, test := range map[string]struct {
+		reclaimedCount uint32
+		address        string
+		isRefused      bool
+	}{"all recorded": {0, "127.1.0.4", false}, "reused row": {1, "127.1.0.4", true}, "renamed machine": {0, "127.1.0.3", true}} {
+		l := newUpgradingLeader(t, new(false))
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3, m2]")})
+		l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m1"}})
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]", "m3", "m4", "127.1.0.3", test.address)})
+		l.Active.Plan.Services[2].ReclaimedCount = test.reclaimedCount // as after a reuse by an earlier release
+		for _, isChecked := range []bool{false, true} {
+			_, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/1", Machine: "m4", DirectoriesChecked: isChecked}}, 1)
+			if actual := strings.Contains(fmt.Sprint(err), "job/1 gets job-70-0 on m4"); actual != (test.isRefused && !isChecked) || !actual && err != nil {
+				t.Errorf("%s, checked %t: Prepare() = %v", name, isChecked, err)
+			}
 		}
 	}
 }
 
-func TestMoveToARenamedMachineNeedsAnUnusedDirectory(t *testing.T) {
-	for address, expected := range map[string]string{"127.1.0.3": "there is data in job-70-0", "127.1.0.4": "<nil>"} {
-		l := newTestLeader(t)
-		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3, m2]")})
-		l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m1"}})
-		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]", "m3", "m4", "127.1.0.3", address)})
-		change, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/1", Machine: "m4"}}, 1)
-		if err == nil {
-			err = change.CheckUncertainMoves(func(region.MachineID, []string) ([]string, error) { return []string{"job-70-0"}, nil })
-		}
-		if !strings.Contains(fmt.Sprint(err), expected) {
-			t.Errorf("address %s: CheckUncertainMoves() = %v, expected %q", address, err, expected)
-		}
+func TestDirectoryIsChosenWithoutAMove(t *testing.T) {
+	l := newTestLeader(t)
+	for _, name := range []string{"web-80-0", "db-80", "db-80-0/..", "../db-80-0", "new"} {
+		l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Directory: name}}, "expected a name of the form db-PORT-NUMBER")
+	}
+	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Directory: "db-70-1", NewData: true}}, "exclude each other")
+	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "m1", Directory: "db-70-1"}}, "only for the move of one instance")
+	next := l.changePlan(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Directory: "db-70-1"}}).Next
+	if actual := next.GetDirectoryChoice(0); actual != "db-70-1" || len(next.Moves) > 0 {
+		t.Errorf("the choice is %q with the moves %v, expected db-70-1 and none", actual, next.Moves)
+	}
+}
+
+// P3
+func TestInstanceWithAnIDWaitsForItsProcessOnAnotherMachine(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: editManifest(t, "[m1]}", "[{machine: m1, id: a}, {machine: m1, port: 70}]}")})
+	request := client.PlanChange{Manifest: editManifest(t, "[m1]}", "[{machine: m2, id: a}, {machine: m1, port: 70}]}")}
+	l.expectRefusal(request, "db/0 has a new placement, and may still run at its old one on m1")
+	request.StopRemoved = true
+	if id := l.changePlan(request).Next.Services[0].Instances[0]; !l.State.GetInstance(id).AwaitsPredecessor() {
+		t.Error("db/0 does not wait for its process on m1")
 	}
 }
 

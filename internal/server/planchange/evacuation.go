@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/ledger"
@@ -50,10 +51,10 @@ type searchKey struct {
 	allowsSibling bool
 }
 
-func (b *builder) moveAll(source, destination target.Target, isOnlyNeeded bool) error {
+func (b *builder) moveAll(source, destination target.Target, move *client.Move) error {
 	active := b.Active.Plan
 	e := newEvacuation(b.State, source, destination)
-	placements, stayed := e.placeInstances(source, isOnlyNeeded)
+	placements, stayed := e.placeInstances(source, move.OnlyNeeded)
 	if len(placements) == 0 {
 		return Refuse("%s", strings.Join(slices.Insert(stayed, 0, "no instance of "+source.Format(active)+" is to be moved"), "; "))
 	}
@@ -67,6 +68,10 @@ func (b *builder) moveAll(source, destination target.Target, isOnlyNeeded bool) 
 		b.moveWarnings = append(stayed, "no budget has room for "+terminal.FormatQuantity(e.unpoweredCount, "moved instance")+"; priorities decide what starts")
 	}
 	b.successor.MoveAll(placements)
+	for _, placement := range placements {
+		choice, _ := parseDirectoryChoice(move, active.GetService(placement.ID)) // only a directory can be invalid
+		b.successor.ChooseDirectory(placement.ID, choice)
+	}
 	return nil
 }
 

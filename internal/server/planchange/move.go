@@ -30,10 +30,10 @@ func (b *builder) applyMove(move *client.Move) error {
 		return err
 	case source.Kind == target.Instance && destination.Kind == target.Machine && !move.OnlyNeeded:
 		return b.moveInstance(move, region.InstanceID(source.ID), region.MachineID(destination.ID))
-	case move.Port != 0:
-		return errors.New("a port can be given only for the move of one instance to a named machine")
+	case move.Port != 0 || move.Directory != "":
+		return errors.New("a port or a directory can be given only for the move of one instance to a named machine")
 	default:
-		return b.moveAll(source, destination, move.OnlyNeeded)
+		return b.moveAll(source, destination, move)
 	}
 }
 
@@ -41,12 +41,20 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineI
 	active := b.Active.Plan
 	name, placement, machine := active.FormatInstance(id), active.Instances[id], &active.Machines[machineID]
 	port := cmp.Or(move.Port, placement.Port)
+	choice, err := parseDirectoryChoice(move, active.GetService(id))
+	isInPlace := placement.Machine == machineID && placement.Port == port
 	switch {
+	case err != nil:
+		return err
 	case placement.IsRemoved:
 		return fmt.Errorf("instance %s has been removed", name)
 	case machine.IsRemoved:
 		return fmt.Errorf("machine %s has been removed", machine.Name)
-	case placement.Machine == machineID && placement.Port == port:
+	case isInPlace && (move.Directory != "" || move.NewData):
+		b.event.Action, b.event.Target, b.launches = ActionMove, name, b.Active.Launches
+		b.successor.ChooseDirectory(id, choice)
+		return nil
+	case isInPlace:
 		return fmt.Errorf("%s is already on %s", name, machine.Name)
 	case b.State.IsLeftToOtherScheduler(machineID, id):
 		return Refuse("Lumen starts nothing on %s, which the region's normal scheduler has until its next boot at lumen gate; choose another machine", machine.Name)
@@ -66,6 +74,7 @@ func (b *builder) moveInstance(move *client.Move, id region.InstanceID, machineI
 	b.event.Action, b.event.Target, b.launches = ActionMove, name, b.Active.Launches
 	b.event.Detail = fmt.Sprintf("from %s to %s", active.Machines[placement.Machine].Name, machine.Name)
 	b.successor.Move(id, machineID, port)
+	b.successor.ChooseDirectory(id, choice)
 	return nil
 }
 

@@ -45,6 +45,8 @@ type Base struct {
 	Cluster     *datadir.Cluster
 	// AdaptManifest, if set, may alter or reject the compiled manifest of a request.
 	AdaptManifest func(active, declared *plan.Plan) error
+	// CheckUIDSupport, if set, returns why the successor of a plan without UIDs cannot have them. isRequired says that the request needs them.
+	CheckUIDSupport func(isRequired bool) error
 }
 
 // Change is a prepared change. Without Next there is nothing to do.
@@ -54,8 +56,6 @@ type Change struct {
 	Bundle []byte // the encoded plan.Bundle that the ledger stages
 	// Activation lacks only the attribution of its event.
 	Activation ledger.PlanActivation
-
-	uncertainMoves []plan.UncertainMove
 }
 
 // Prepare builds and checks the plan that request asks for. nonce must be random.
@@ -105,9 +105,6 @@ func Prepare(base Base, request *client.PlanChange, nonce uint64) (*Change, erro
 		b.event.Detail = fmt.Sprintf("plan version %d: %s", change.Result.Version, b.event.Detail)
 		change.Next, change.Bundle = next, bundle
 		change.Activation = ledger.PlanActivation{Revision: next.Revision, Event: b.event, StopsRemoved: request.StopRemoved, HoldsTakeovers: true}
-		if request.Move != nil && !request.Move.DirectoriesChecked {
-			change.uncertainMoves = b.successor.ListUncertainMoves()
-		}
 	}
 	return change, nil
 }
@@ -135,14 +132,13 @@ type builder struct {
 
 func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *builder, err error) {
 	b = &builder{Base: base, event: ledger.Event{Target: target.Region.String()}}
-	parallel.Run(func() { b.successor = plan.NewSuccessor(base.Active.Plan, nonce) }, func() {
+	parallel.Run(func() { b.successor = plan.NewSuccessor(base.Active.Plan.TraceLaterRows(b.listEarlierPlans), nonce) }, func() {
 		if compiled != nil {
 			b.declared, err = datadir.DecodePlanFiles(compiled.Plan, compiled.Launches)
 		}
 	})
 	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
-	b.successor.NoteProcesses(base.State.BuildProcessFilter())
-	b.successor.NoteEarlierPlans(b.listEarlierPlans)
+	base.State.NoteProcesses(b.successor)
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
 	b.successor.NoteLedgerIndex(base.State.Index())
 	b.successor.ReclaimDomains(base.State.IsDomainUnused)
@@ -150,6 +146,9 @@ func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *
 }
 
 func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err error) {
+	if err := b.choosePlanFormat(request); err != nil {
+		return nil, err
+	}
 	switch hasManifest, hasMove, hasVersion := request.Manifest != nil, request.Move != nil, request.RollbackVersion != 0; {
 	case request.Sync != nil && !hasManifest:
 		err = errors.New("a request with sync needs a manifest")

@@ -102,7 +102,7 @@ func TestPrepareNamesTheCauseOfEachError(t *testing.T) {
 		{move("db/0", "m2", 0), true, "db/0 has an open grant on m1"},
 		{move("web/0", "m1", 0), false, "already on m1"},
 		{move("web/0", "m2", 0), true, "port 81 of m2 belongs to web/1"},
-		{move("m2", "m1", 82), false, "a port can be given only"},
+		{move("m2", "m1", 82), false, "a port or a directory can be given only"},
 		{move("m2", "", 0), true, "no instance of machine/m2 is to be moved"},
 	} {
 		_, err := Prepare(newTestLeader(t).Base, &test.request, 1)

@@ -3,7 +3,7 @@
 
 Trigger: any row of the service was reused earlier, on other machines. The move then skips db-5000-0.
 redeclared: a manifest omits the moved instance, the next adds another, and the third declares it again.
-copied: the operator copies the data to instances/db-5000-0 on the destination before the move.
+copied: the operator copies the data to instances/db-5000-0 on the destination before the move, and names that directory.
 """
 from functools import partial
 
@@ -32,7 +32,7 @@ def check_data(cluster, reuses_row, is_copied):
     if is_copied:
         expected = cluster.machines["m5"].directory / "instances/instances/db-5000-0/data"
         shutil.copytree(get_latest_launch(cluster, "db", "m1")["data_directory"], expected)
-    require_success(stop_and_move(cluster, "db/0", "m5"))
+    require_success(stop_and_move(cluster, "db/0", "m5", *(["--directory", "db-5000-0"] if is_copied else [])))
     apply_machines(cluster, ["m5", "m2", "m3"])
     if not is_copied:
         expected = get_latest_launch(cluster, "db", "m5")["data_directory"]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""IN2: a move is refused if the destination may have data whose owner the plan does not record.
+"""IN2: a move, or once the plan has UIDs its launch, is refused if the destination may have data whose owner the plan does not record.
 
 $LUMEN_SECOND_RELEASE removes db/1 from m2 and reuses its row. The nodes are then upgraded, and the agents after them.
 """
@@ -30,17 +30,21 @@ def check_upgraded_cluster(cluster):
         cluster.start_node(name)
         time.sleep(2)
     wait_for_endpoints(cluster, "db", ["m1:5000", "m3:5000"])
-    require_refusal(cluster, "too old to check db-5000-0")
+    require_refusal(cluster, "db/0 gets db-5000-0 on m2")
     for machine in cluster.machines.values():
         machine.kill_agent()
         machine.start_agent()
     time.sleep(5)
-    require_refusal(cluster, "there is data in db-5000-0")
     require_success(stop_and_move(cluster, "db/0", "m4"))
     wait_for_endpoints(cluster, "db", ["m4:5000", "m3:5000"])
-    require_success(stop_and_move(cluster, "db/0", "m2", "--directories-checked"))
+    launch_count = len(list_launches(cluster, "db"))
+    require_success(stop_and_move(cluster, "db/0", "m2"))
+    wait_until(lambda: "the data in db-5000-0 may be its own" in cluster.get_explanation("db/0"), 30, "lumen explain names the directory")
+    require(len(list_launches(cluster, "db")) == launch_count, "db/0 has started on m2 without a decision")
+    run_change(cluster, "move", "db/0", "m2", "--new-data")
     wait_for_endpoints(cluster, "db", ["m2:5000", "m3:5000"])
-    return "only the move to m2 needed --directories-checked"
+    require(get_latest_launch(cluster, "db", "m2")["data_directory"] != shard.parent, "db/0 has the data of db/1")
+    return "only the move to m2 needed --new-data"
 
 
 run_cases({"upgrade": check_upgraded_cluster} if os.environ.get("LUMEN_SECOND_RELEASE") else {})

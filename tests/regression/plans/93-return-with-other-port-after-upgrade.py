@@ -33,6 +33,7 @@ def check_return(cluster, begins_with_release):
         cluster.binary = str(Path(os.environ["LUMEN_SECOND_RELEASE"]).resolve())
     start_plan(cluster, [{"name": "db", "placements": [("m1", 5000)]}])
     wait_for_endpoints(cluster, "db", ["m1:5000"], 90)
+    (get_latest_launch(cluster, "db", "m1")["data_directory"] / "rows").touch()
     apply_placement(cluster, "m2", 5000)
     apply_placement(cluster, "m3", 5000)
     cluster.binary = present_binary
@@ -42,6 +43,10 @@ def check_return(cluster, begins_with_release):
     if "db-5000-0" in result.stdout and "--directories-checked" in result.stdout:
         return "the move was refused"
     require_success(result)
+    def is_refused():
+        return "the data in db-5000-0 may be its own" in cluster.get_explanation("db/0")
+    if poll_until(lambda: list_endpoints(cluster, "db") == ["m1:5001"] or is_refused(), 30) and begins_with_release and is_refused():
+        run_change(cluster, "move", "db/0", "m1", "--directory", "db-5000-0")
     wait_for_endpoints(cluster, "db", ["m1:5001"])
     directory_name = get_latest_launch(cluster, "db", "m1")["directory_name"]
     require(directory_name == "db-5000-0", f"db/0 is ready in the empty {directory_name}, expected db-5000-0 or a refusal")

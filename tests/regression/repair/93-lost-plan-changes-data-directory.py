@@ -3,7 +3,7 @@
 from repair_cases import *
 
 # Records the name of its data directory as an event.
-COMMAND = build_python_command('record_event(environment["LUMEN_DATA_DIRECTORY"].split("/")[-2])\nserve_http(open_listener())')
+COMMAND = build_python_command('open("rows", "a").close()\nrecord_event(environment["LUMEN_DATA_DIRECTORY"].split("/")[-2])\nserve_http(open_listener())')
 
 
 def write_ports(cluster, *ports):
@@ -46,10 +46,8 @@ def check_directory(cluster, is_plan_lost):
         reboot_machine(machine)
         wait_until(lambda: list_directories(cluster, provision_seconds) or expected_directory in cluster.run_lumen("explain", "db/0").stdout, 60, "db is launched")
         require(not list_directories(cluster, provision_seconds), "the newly provisioned machine started db in the directory of the retired instance")
-        machine.cut_power()
-        instances_directory = machine.directory / "instances/instances"
-        (instances_directory / "db-5000-0").rename(cluster.directory / "retired")
-        expected_directory = (instances_directory / expected_directory).rename(instances_directory / "db-5000-0").name
+        cluster.run_control("move", "db/0", "m1", "--directory", expected_directory)
+        wait_until(lambda: list_directories(cluster, provision_seconds), 60, "db starts in the chosen directory")
     reboot_seconds = read_clock()
     reboot_machine(cluster.machines["m1"])
     directories = wait_until(lambda: list_directories(cluster, reboot_seconds), 60, "db starts after the reboot")

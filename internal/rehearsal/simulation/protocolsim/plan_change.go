@@ -49,10 +49,17 @@ func (s *simulation) requestPlanChange(n *node) {
 	}
 	successor := plan.NewSuccessor(active, s.random.Uint64())
 	s.reclaimRows(successor, n.getState())
-	successor.NoteProcesses(n.getState().BuildProcessFilter())
+	n.getState().NoteProcesses(successor)
+	if !active.HasUIDs() && s.isInFaultPhase() && s.random.drawChance(0.7) {
+		successor.KeepLegacyFormat()
+	}
 	name := s.drawPlanChange(successor, active)
 	successor.RevokeMachines(n.getState().IsMachineIdle, n.getState().ReadySet().IsConfirmed)
-	next := requireValue(successor.Build())
+	next, err := successor.Build()
+	if err != nil && !active.HasUIDs() { // the change needs UIDs
+		return
+	}
+	requireValue(next, err)
 	s.plans.encoded[next.Revision], s.plans.isFinal[next.Revision] = next.Encode(), !s.isInFaultPhase()
 	stopsRemoved := !s.isInFaultPhase() || s.random.drawChance(0.3)
 	bundle := plan.Bundle{Revision: next.Revision, Plan: s.plans.encoded[next.Revision]}
@@ -98,7 +105,11 @@ func (s *simulation) drawPlanChange(successor *plan.Successor, active *plan.Plan
 		successor.Move(instance, machine, 0)
 		return "move"
 	default:
-		successor.Declare(plan.Compile(s.drawChangedManifest()), s.random.drawChance(0.7))
+		changed := s.drawChangedManifest()
+		if s.settings.changesIdentities {
+			s.changeIdentities(changed, active)
+		}
+		successor.Declare(plan.Compile(changed), s.random.drawChance(0.7))
 		return "apply"
 	}
 }
@@ -166,6 +177,7 @@ func (s *simulation) recordNodeEvent(event history.Event) {
 func (s *simulation) followActivation(event history.Event) {
 	activated := requireValue(plan.Decode([]byte(event.Detail)))
 	s.checkReusedRows(s.plans.getLatest(), activated)
+	s.countIdentityChanges(s.plans.getLatest(), activated)
 	s.plans.versions, s.plans.activeIndex = append(s.plans.versions, activated), event.LedgerIndex
 	s.writeTrace("plan %s from generation %d: %+v", activated.Revision, event.Generation, *activated)
 	event.Detail = requireValue(rehearsal.DescribePlan(activated))

@@ -22,6 +22,8 @@ type settings struct {
 	hasAutomaticHandover    bool
 	hasGatedServices        bool
 	reclaimsRows            bool
+	changesIdentities       bool
+	beginsWithoutUIDs       bool
 	hasTwoBuilds            bool // see hasFormerBuild
 	hasReplacements         bool // replacementFaultKinds occur too
 

@@ -105,6 +105,8 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		s.settings.hasOperator, s.settings.hasPlanChanges = seed%3 > 0, seed%3 == 2
 	}
 	s.settings.reclaimsRows = seed%PreparationSeedOffset >= ReclaimSeedOffset
+	s.settings.changesIdentities = seed%ReclaimSeedOffset >= IdentitySeedOffset
+	s.settings.beginsWithoutUIDs = s.settings.changesIdentities && seed%4 == 0
 	s.manifest = drawManifest(s.random, s.settings.nodeCount)
 	s.scenario = drawScenario(s.random, s.manifest, !s.settings.hasDeadMinority)
 	if s.settings.hasReplacements {
@@ -129,7 +131,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 }
 
 func (s *simulation) buildRegion() {
-	s.plan = plan.Compile(s.manifest)
+	if s.plan = plan.Compile(s.manifest); s.settings.beginsWithoutUIDs {
+		s.plan = s.plan.WithoutUIDs()
+	}
 	s.plans = planState{versions: []*plan.Plan{s.plan}, encoded: map[plan.Revision][]byte{}, isFinal: map[plan.Revision]bool{{}: true}}
 	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: s.scenario, Detail: history.DetailProtocol})
 	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState})

@@ -79,15 +79,25 @@ func TestSeedsWithPlanChangesInStandby(t *testing.T) {
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
+	checkSeedsReach(t, ReclaimSeedOffset, "reused instance ID", "reused machine ID", "reused service ID")
+}
+
+// P3: no UID has two live processes.
+func TestSeedsWithChangedIdentities(t *testing.T) {
+	checkSeedsReach(t, ReclaimSeedOffset+IdentitySeedOffset, "migration to UIDs", "UID at another port", "UID on another machine", "UID on a renamed machine")
+}
+
+// checkSeedsReach runs each kind of seed with plan changes from seedOffset on, and expects each of countNames to occur.
+func checkSeedsReach(t *testing.T, seedOffset uint64, countNames ...string) {
 	testsupport.SkipIfShort(t)
-	counts := map[string]int{"reused instance ID": 0, "reused machine ID": 0, "reused service ID": 0}
+	counts := map[string]int{}
 	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed, FirstGatedSeed} {
-		for offset, result := range runSeeds(first+ReclaimSeedOffset, *seedCount/4) {
-			for name := range counts {
+		for offset, result := range runSeeds(first+seedOffset, *seedCount/4) {
+			for _, name := range countNames {
 				counts[name] += result.Counts[name]
 			}
 			if result.Failure != nil {
-				t.Errorf("seed %d failed: %v", first+ReclaimSeedOffset+uint64(offset), result.Failure)
+				t.Errorf("seed %d failed: %v", first+seedOffset+uint64(offset), result.Failure)
 			}
 		}
 	}

@@ -1,0 +1,261 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// Invariant: each row has a UID, which never changes. The rows with one UID are the placements of one instance, and at most one of
+// them is declared. An added row either continues an instance, or gets a UID that the cluster has never issued.
+
+// identityTable holds the exceptions to the rule that the UID of a row is its ordinal in series 0.
+type identityTable struct {
+	series    map[region.ServiceID][]uidSeries // ascending
+	inherited map[region.InstanceID]region.InstanceUID
+	// sortedInherited replaces inherited in an agent's plan, in less than half the memory.
+	sortedInherited []inheritedUID
+	// These mark the removed rows after which another has had their UID, or their placement.
+	isVacated, isSuperseded map[region.InstanceID]bool
+	ids                     map[region.InstanceID]string // of the last row of each instance that has one
+	choices                 map[region.InstanceID]region.DirectoryChoice
+	formerNames             map[region.MachineID]string
+
+	// The next three are for the rows and the directories from before the UIDs.
+	isUnattributed    map[region.InstanceID]bool   // its directory may have the data of another instance
+	legacyDirectories map[region.InstanceID]string // the directory of its instance, if that is not named after it
+	// aliases has, by the ordinal of a row that had passed on its instance, the ordinal of that instance's UID. Its inner maps are shared between plans.
+	aliases map[region.ServiceID]map[region.InstanceIndex]region.InstanceIndex
+
+	sharedUIDs map[serviceUID][]region.InstanceID // derived: the rows of each UID that has several; nil in an agent's plan
+}
+
+// uidSeries covers the ordinals of a service from firstOrdinal up to the next series.
+type uidSeries struct {
+	firstOrdinal region.InstanceIndex
+	series       region.Generation
+}
+
+type inheritedUID struct {
+	row region.InstanceID
+	uid region.InstanceUID
+}
+
+func (t *identityTable) findInherited(id region.InstanceID) (uid region.InstanceUID, isInherited bool) {
+	if i, isFound := slices.BinarySearchFunc(t.sortedInherited, id, func(entry inheritedUID, id region.InstanceID) int { return cmp.Compare(entry.row, id) }); isFound {
+		return t.sortedInherited[i].uid, true
+	}
+	uid, isInherited = t.inherited[id]
+	return uid, isInherited
+}
+
+type serviceUID struct {
+	service region.ServiceID
+	uid     region.InstanceUID
+}
+
+func cloneMap[Key comparable, Value any](source map[Key]Value) map[Key]Value {
+	clone := make(map[Key]Value, len(source))
+	maps.Copy(clone, source)
+	return clone
+}
+
+func (t *identityTable) clone() identityTable {
+	return identityTable{
+		series: cloneMap(t.series), inherited: cloneMap(t.inherited), isSuperseded: cloneMap(t.isSuperseded), isUnattributed: cloneMap(t.isUnattributed),
+		ids: cloneMap(t.ids), choices: cloneMap(t.choices), formerNames: cloneMap(t.formerNames),
+		legacyDirectories: cloneMap(t.legacyDirectories), aliases: cloneMap(t.aliases), isVacated: cloneMap(t.isVacated),
+	}
+}
+
+func (t *identityTable) deleteRow(id region.InstanceID) {
+	delete(t.inherited, id)
+	delete(t.isVacated, id)
+	delete(t.isSuperseded, id)
+	delete(t.isUnattributed, id)
+	delete(t.legacyDirectories, id)
+	delete(t.ids, id)
+	delete(t.choices, id)
+}
+
+// HasUIDs is false for a plan of format version 2 or lower. GetUID then returns what the row would get, which a later plan may not keep.
+func (p *Plan) HasUIDs() bool { return !p.lacksUIDs }
+
+// GetUID returns the UID of an instance, or of the original of a replacement or a preparation.
+func (p *Plan) GetUID(id region.InstanceID) region.InstanceUID {
+	id = id.Original()
+	if uid, isInherited := p.identities.findInherited(id); isInherited {
+		return uid
+	}
+	return p.getOwnUID(id)
+}
+
+// getOwnUID returns the UID that a row has unless it inherits one.
+func (p *Plan) getOwnUID(id region.InstanceID) region.InstanceUID {
+	service := p.GetServiceID(id)
+	if p.compact == nil {
+		return p.buildUID(service, p.GetOrdinal(id))
+	}
+	return p.buildUID(service, p.buildOrdinalLookup(service)(id))
+}
+
+func (p *Plan) buildUID(service region.ServiceID, ordinal region.InstanceIndex) region.InstanceUID {
+	uid := region.InstanceUID{Ordinal: ordinal}
+	for _, entry := range p.identities.series[service] {
+		if entry.firstOrdinal <= ordinal {
+			uid.Series = entry.series
+		}
+	}
+	return uid
+}
+
+// IsFirstPlacement reports whether the UID of a row was issued for it.
+func (p *Plan) IsFirstPlacement(id region.InstanceID) bool {
+	_, isInherited := p.identities.findInherited(id)
+	return !isInherited
+}
+
+// HasIssuedUID reports whether this plan or a predecessor has issued uid. That is false after lumen recover for the UIDs of lost
+// versions, and for those that a service had before it lost its row.
+func (p *Plan) HasIssuedUID(service region.ServiceID, uid region.InstanceUID) bool {
+	return int(uid.Ordinal) < p.CountOrdinals(service) && p.buildUID(service, uid.Ordinal) == uid
+}
+
+// DeclaresUID reports whether a declared instance of service has uid. It visits all of them.
+func (p *Plan) DeclaresUID(service region.ServiceID, uid region.InstanceUID) bool {
+	getOrdinal := p.buildOrdinalLookup(service)
+	for index := range region.InstanceIndex(p.CountServiceInstances(service)) {
+		id := p.GetInstanceID(service, index)
+		if inherited, isInherited := p.identities.findInherited(id); isInherited && inherited == uid || !isInherited && p.buildUID(service, getOrdinal(id)) == uid {
+			return true
+		}
+	}
+	return false
+}
+
+// GetManifestID returns the id that the manifest gives to an instance, or "". An agent's plan has only those of its machine.
+func (p *Plan) GetManifestID(id region.InstanceID) string { return p.identities.ids[id] }
+
+// FormatManifestID returns an id with which a manifest can refer to an instance.
+func (p *Plan) FormatManifestID(id region.InstanceID) string {
+	return cmp.Or(p.GetManifestID(id), p.GetUID(id).String())
+}
+
+// GetDirectoryChoice returns what lumen move has decided for a declared instance, or "".
+func (p *Plan) GetDirectoryChoice(id region.InstanceID) region.DirectoryChoice {
+	return p.identities.choices[id]
+}
+
+// GetFormerName returns the renamed_from of a machine, or "".
+func (p *Plan) GetFormerName(machine region.MachineID) string {
+	return p.identities.formerNames[machine]
+}
+
+// NeedsUIDs reports whether a compiled manifest has an id or a renamed_from.
+func (p *Plan) NeedsUIDs() bool { return len(p.identities.ids)+len(p.identities.formerNames) > 0 }
+
+// IsSameHost reports whether two machines have one address, or one is renamed from the other.
+func (p *Plan) IsSameHost(a, b region.MachineID) bool {
+	return a == b || p.Machines[a].Address == p.Machines[b].Address ||
+		strings.EqualFold(p.GetFormerName(a), p.Machines[b].Name) || strings.EqualFold(p.GetFormerName(b), p.Machines[a].Name)
+}
+
+// ListOtherPlacements returns the other rows with the UID of id, in the order of their indexes. It needs Instances.
+func (p *Plan) ListOtherPlacements(id region.InstanceID) []region.InstanceID {
+	if len(p.identities.sharedUIDs) == 0 {
+		return nil
+	}
+	rows := p.identities.sharedUIDs[serviceUID{p.Instances[id].Service, p.GetUID(id)}]
+	return slices.DeleteFunc(slices.Clone(rows), func(row region.InstanceID) bool { return row == id })
+}
+
+// ListContinuations pairs each instance that next removes from active with the added one that has its UID.
+func ListContinuations(active, next *Plan) (continuations []Move) {
+	for _, id := range ListAddedInstances(active, next) {
+		for _, other := range next.ListOtherPlacements(id) {
+			if active.IsDeclared(other) {
+				continuations = append(continuations, Move{other, id})
+			}
+		}
+	}
+	return continuations
+}
+
+// indexUIDs needs the ordinals and each Service.Instances.
+func (p *Plan) indexUIDs() {
+	t := &p.identities
+	if p.compact != nil || len(t.inherited) == 0 {
+		return
+	}
+	t.sharedUIDs = map[serviceUID][]region.InstanceID{}
+	hasInherited := map[region.ServiceID]bool{}
+	for id, uid := range t.inherited {
+		t.sharedUIDs[serviceUID{p.Instances[id].Service, uid}], hasInherited[p.Instances[id].Service] = nil, true
+	}
+	for service := range hasInherited {
+		for _, id := range p.ListServiceInstances(service) {
+			key := serviceUID{service, p.GetUID(id)}
+			if rows, isInherited := t.sharedUIDs[key]; isInherited {
+				t.sharedUIDs[key] = append(rows, id)
+			}
+		}
+	}
+	maps.DeleteFunc(t.sharedUIDs, func(_ serviceUID, rows []region.InstanceID) bool { return len(rows) < 2 })
+}
+
+// checkUIDsUnique follows indexUIDs.
+func (p *Plan) checkUIDsUnique() error {
+	for key, rows := range p.identities.sharedUIDs {
+		if p.IsDeclared(rows[1]) { // the declared rows are the first
+			return fmt.Errorf("service %q declares UID %s twice", p.Services[key.service].Name, key.uid)
+		}
+	}
+	return nil
+}
+
+// assignSeries begins a series wherever the next ordinals could repeat a UID: for a service with a new row, and at the first
+// addition of an epoch. Series 0 ends with the first plan, so it also marks the rows that may precede the UIDs.
+func (s *Successor) assignSeries() {
+	active, table, series := s.active, s.next.identities.series, s.next.BaseGeneration+1
+	for service := range region.ServiceID(len(s.next.Services)) {
+		if !active.HasService(service, s.next.Services[service].Name) {
+			table[service] = []uidSeries{{0, series}}
+			delete(s.next.identities.aliases, service)
+		}
+	}
+	for _, id := range s.addedRows {
+		service := s.next.Instances[id].Service
+		if entries := table[service]; len(entries) == 0 || entries[len(entries)-1].series.Epoch() < series.Epoch() {
+			table[service] = append(slices.Clip(entries), uidSeries{region.InstanceIndex(active.CountOrdinals(service)), series})
+		}
+	}
+}
+
+// markSupersededRows needs the derived fields of the next plan. A manifest prefers the other removed rows of a placement.
+func (s *Successor) markSupersededRows() {
+	active, p := s.active, s.next
+	t := &p.identities
+	for _, removed := range ListAddedInstances(p, active) {
+		delete(t.choices, removed)
+		if !p.GetService(removed).MayHaveData() {
+			continue
+		}
+		for _, id := range active.listDuplicates(active.Instances[removed]) {
+			if !active.IsDeclared(id) && !p.IsDeclared(id) && p.HasSameInstance(active, id) {
+				t.isSuperseded[id] = true
+			}
+		}
+	}
+	for _, id := range ListAddedInstances(active, p) {
+		delete(t.isSuperseded, id)
+		delete(t.isVacated, id)
+		for _, other := range p.ListOtherPlacements(id) {
+			t.isVacated[other] = true
+			delete(t.ids, other)
+		}
+	}
+}
