@@ -25,6 +25,7 @@ type SurveyResult struct {
 	SingleAuthorityCount int
 	Membership           client.Membership // the newest
 	PlanVersion          plan.Version      // the highest
+	PlanMachine          region.MachineID  // holds that version
 	Revocations          []pki.Revocation
 }
 
@@ -58,8 +59,8 @@ func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (result
 			result.SingleAuthorityCount++
 		}
 		var version plan.Version
-		if _, err := fmt.Sscanf(report.PlanRevision, "%d-", &version); err == nil {
-			result.PlanVersion = max(result.PlanVersion, version)
+		if _, err := fmt.Sscanf(report.PlanRevision, "%d-", &version); err == nil && version > result.PlanVersion {
+			result.PlanVersion, result.PlanMachine = version, machine
 		}
 		result.Revocations = pki.MergeRevocations(result.Revocations, trust.Revocations)
 	})

@@ -64,6 +64,8 @@ type Recovery struct {
 
 	surveyedMachines []region.MachineID
 	survey           membership.SurveyResult
+	lostMoves        []lostMove
+	lostMovesError   error
 	beginsPaused     bool // set by Commit
 }
 
@@ -88,6 +90,7 @@ func PrepareRecovery(ctx context.Context, config RecoveryConfig) (*Recovery, err
 	if err := r.surveyMachines(ctx); err != nil {
 		return nil, err
 	}
+	r.findLostMoves(ctx)
 	return r, r.checkOldNodes(ctx, electionWait)
 }
 
@@ -123,6 +126,9 @@ func (r *Recovery) buildSnapshot(epoch region.Epoch) *ledger.Snapshot {
 	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRecords(r.plan, r.lostState).KeepAppliedPlan(r.appliedPlan)
 	for _, partial := range r.partialStates {
 		snapshot.KeepRestrictions(r.plan, partial)
+	}
+	for _, move := range r.lostMoves {
+		snapshot.HoldAsRetired(move.id)
 	}
 	if r.lacksEntries() {
 		snapshot.PauseForLostHolds(r.plan)

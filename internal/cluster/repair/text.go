@@ -58,7 +58,12 @@ func (r *Recovery) DescribeLosses() string {
 	if version := r.survey.PlanVersion; version > r.plan.Revision.Version() {
 		fmt.Fprintf(&text, "  Some agents hold version %d. Add a newer --from directory, or apply changes afterwards until the version is above that.\n", version)
 		text.WriteString("  An agent refuses a plan that gives its instances other IDs or data directories. See \"Lost plan versions\" in ledger-repair.md.\n")
-		text.WriteString("  Repeat each lost move before lumen resume, or its instance runs twice.\n")
+		if r.lostMovesError != nil {
+			fmt.Fprintf(&text, "  That plan cannot be read (%v). Repeat each lost move before lumen resume, or its instance runs twice.\n", r.lostMovesError)
+		}
+		for _, move := range r.lostMoves {
+			fmt.Fprintf(&text, "  It has %s on %s. That instance is held as retired until you repeat the move, or run lumen start for it.\n", r.plan.FormatInstance(move.id), move.machineName)
+		}
 	}
 	for _, revocation := range r.listSurveyedRevocations() {
 		fmt.Fprintf(&text, "Only agents hold the revocation of %s, which is kept.\n", revocation.Identity)
