@@ -30,7 +30,9 @@ Time reaches the model as ticks through the same pipe. The breakers are in the o
 - **A run's end.** A slowed start can take hours without an event, and an overloaded breaker can trip long after the region is complete. Ending then would report a false stall, or a false success.
   A run now goes on while a start does work, for 8 failed attempts in a row, and for the first 3 trips of a breaker. It ends at the tenth trip, since a scheduler without meters repeats the same starts forever.
 - **Exits before a dependency** first counted as a crash loop, so a run could end during the attempt that would have succeeded. They are counted apart. A hung start likewise extends the deadline by its `start_timeout`.
-- **Failing probes** close gates and stop `wait`, but the starts of declared dependents still finish. Otherwise their load could never fall. After a restart for `unready_timeout` it indeed does not: the collapse is then permanent.
+- **Failing probes** close gates and stop `wait`, but the starts of declared dependents still finish. Otherwise their load could never fall.
+  At first an instance could not finish its own start while the probes failed. One `true-region.yaml` of five then never served: a trip took half of a service's instances, the rest collapsed, and those that returned added no capacity.
+  Such an instance now counts as ready in the formula, and gets no ready record.
 - **An undeclared hard cycle** is not refused, so its services count against `serving_seconds`. The benchmark compares `settled_seconds`.
 - **The bounds** take undeclared edges as hard, and then drop all soft edges, whose waits an early failure can end.
 

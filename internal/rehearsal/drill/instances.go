@@ -171,7 +171,7 @@ func (t *instanceTracker) applyPhase(now clock.Instant, state region.InstanceSta
 	t.storeState(now, state)
 	if t.starts != nil && state.Phase == region.PhaseStarting {
 		t.launchModelled(now, state.Grant)
-	} else if t.starts != nil && state.Phase.IsOpen() { // a collapse may have begun since the fake last looked
+	} else if t.starts != nil && state.Phase.IsOpen() { // it may have become ready during a collapse
 		t.recordProbeResult(now, attempt)
 	}
 }

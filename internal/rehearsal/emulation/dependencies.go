@@ -82,9 +82,6 @@ func (p *process) isServing() bool {
 
 func (e *Emulator) findMissingDependency(instance region.InstanceID) (missing dependency, isMissing bool) {
 	placement := e.GetPlacement(instance)
-	if e.dependencies.services[placement.Service].failsProbes { // nothing can show that the start has finished
-		return dependency{service: placement.Service}, true
-	}
 	isGone := func(id region.InstanceID) bool { return !e.processes.Get(id).isServing() }
 	for _, edge := range e.dependencies.services[placement.Service].hardEdges {
 		if target := &e.dependencies.services[edge.To]; !edge.MachineScope && target.servingCount < target.minReady {

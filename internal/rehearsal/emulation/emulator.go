@@ -236,6 +236,8 @@ func (e *Emulator) markReady(now clock.Instant, instance region.InstanceID) {
 	switch service := e.getService(instance); {
 	case service.Type == manifest.TypeOneshot:
 		e.reportPhase(now, instance, region.PhaseCompleted, history.ProcessReady, history.ProcessExit)
+	case e.dependencies.services[e.GetPlacement(instance).Service].failsProbes:
+		e.markReadyInCollapse(now, instance)
 	case service.Warmup > 0:
 		e.setTimer(now, instance, warmupFinished, service.Warmup)
 		e.reportPhase(now, instance, region.PhaseWarming, history.ProcessReady)
@@ -264,7 +266,7 @@ func (e *Emulator) setPhase(now clock.Instant, instance region.InstanceID, phase
 		process.hangCount, process.isInCollapse = 0, false
 	}
 	if e.starts != nil && phase != region.PhaseStarting {
-		e.starts.EndStart(now, instance, placement.Service, phase.IsReady())
+		e.starts.EndStart(now, instance, placement.Service, phase.IsReady() || phase.IsUnready())
 	}
 	e.updateServingCount(now, instance, wasServing)
 	for _, kind := range kinds {

@@ -65,7 +65,16 @@ func (e *Emulator) setServiceProbes(now clock.Instant, service region.ServiceID,
 			}
 		}
 	}
-	if !fails {
-		e.retryWaiters(now, dependency{service: service})
+}
+
+// markReadyInCollapse finishes a start of a service whose probes fail. It adds capacity, and gets no ready record.
+func (e *Emulator) markReadyInCollapse(now clock.Instant, instance region.InstanceID) {
+	phase := region.PhaseUnready
+	if warmup := e.getService(instance).Warmup; warmup > 0 {
+		phase = region.PhaseWarmingUnready
+		e.setTimer(now, instance, warmupFinished, warmup)
 	}
+	e.processes.Get(instance).isInCollapse = true
+	e.reportPhase(now, instance, phase, history.ProcessReady, history.ProcessUnready)
+	e.config.NoteFailingProbes(e.GetState(instance).Grant)
 }

@@ -239,13 +239,20 @@ func TestFailingProbesCloseTheGate(t *testing.T) {
 	runTraced(t, loadTables(t, formatHerd("machines: [m1]", "depends_on: [db]", 40)+late, tables{"capacities": "db,20,1.5,45,true"})).expectTimes("start late/0", 1085)
 }
 
-// The new process cannot pass its probes either, and without it the starts that are the load cannot finish.
-func TestRestartDoesNotEndACollapse(t *testing.T) {
-	run := runTraced(t, loadTables(t, formatHerd("machines: [m1], unready_timeout: 1m", "depends_on: [db]", 40), tables{"capacities": "db,20,1.5,45,true"}))
-	run.expectTimes("exit db/0", 40+15+60)
-	if len(run.times["start db/0"]) != 2 || len(run.times["ready db/0"]) != 1 || run.Collapses[0].EndSeconds != nil {
-		t.Errorf("times of db = %v and %v, expected a second start that does not become ready", run.times["start db/0"], run.times["ready db/0"])
-	}
+// The starts that are the load need the new process, which cannot pass its probes while they last.
+func TestInstanceThatStartsInACollapseAddsCapacity(t *testing.T) {
+	const late = "- {name: late, start_estimate: 10s, machines: [m1], depends_on: [db, slow]}\n- {name: slow, start_estimate: 100s, machines: [m1]}"
+	run := runTraced(t, loadTables(t, formatHerd("machines: [m1], warmup: 20s", "depends_on: [db]", 40)+late, tables{
+		"capacities": "db,20,1.5,45,true", "faults": "{at: 200s, action: kill_instance, service: db}",
+	}))
+	// For the 10 s of the restart the rate is a quarter of that in TestCollapse.
+	run.expectTimes("ready app/0", 1040+7.5)
+	run.expectTimes("start late/0", 1047.5+45)
+}
+
+func TestFailingProbesCauseARestartAfterUnreadyTimeout(t *testing.T) {
+	run := runTraced(t, loadTables(t, formatHerd("machines: [m1], unready_timeout: 10m", "depends_on: [db]", 40), tables{"capacities": "db,20,1.5,45,true"}))
+	run.expectTimes("exit db/0", 40+15+600)
 }
 
 // twoFeeds has two leaves of 100 W, whose machines have 10 W of idle_watts.

@@ -143,11 +143,13 @@ func TestDrillFailsProbesInACollapse(t *testing.T) {
 		cluster := drilltest.Start(t, config)
 		cluster.WaitForEvent("db/0", history.ProcessUnready, 1)
 		waitForReadyCount(cluster, 0)
+		// The starts that are the load need the next process, although it fails its probes too.
+		cluster.PlayFault(scenario.Fault{Action: scenario.KillInstance, Target: scenario.TargetService, Service: cluster.FindService("db")})
 		if result := cluster.ExpectRecovery(); len(result.Collapses) != 1 || result.Collapses[0].EndSeconds == nil {
 			t.Errorf("collapses = %v, expected one that ends", result.Collapses)
 		}
-		expectEventCount(t, cluster, "db/0", history.ProcessReady, 2)
-		expectEventCount(t, cluster, "db/0", history.ProcessStart, 1)
+		expectEventCount(t, cluster, "db/0", history.ProcessUnready, 2)
+		expectEventCount(t, cluster, "db/0", history.ProcessStart, 2)
 	})
 }
 

@@ -139,6 +139,12 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 			r.link.pipe.Flush() // the checker's warmup must not begin after this one
 		}
 		phaseTime = ipc.ReadClock()
+		if state.Phase == region.PhaseWarming && r.link.table.Services[spec.Service].FailsProbes.Load() {
+			state.Phase = region.PhaseWarmingUnready
+			if spec.Warmup == 0 {
+				state.Phase = region.PhaseUnready
+			}
+		}
 		if state.Phase != region.PhaseWarming || spec.Warmup > 0 {
 			r.config.Report(state)
 		}

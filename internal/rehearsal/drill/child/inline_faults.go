@@ -15,6 +15,9 @@ func (r *inlineRunner) watchFaults(ctx context.Context, state region.InstanceSta
 	spec, truth := r.getSpec(state.Instance), r.link.table.GetInstance(state.Instance)
 	probe, service := spec.Probe, &r.link.table.Services[spec.Service]
 	lastSuccess := ipc.ReadClock()
+	if state.Phase.IsUnready() {
+		lastSuccess = -ipc.Never / 2
+	}
 	for state.Phase.IsOpen() && sleepUntil(ctx, ipc.ReadClock()+faultPollInterval) {
 		now, previous := ipc.ReadClock(), state.Phase
 		if !truth.IsHung.Load() && !service.FailsProbes.Load() {

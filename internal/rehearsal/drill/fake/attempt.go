@@ -74,7 +74,7 @@ func (a *Attempt) awaitOutcome(startTime, timeoutTime ipc.Nanoseconds) region.Ph
 		case truth.RemainingFailures.Load() > 0:
 			truth.RemainingFailures.Add(-1)
 			return region.PhaseExited
-		case service.MissingMembers.Load() > 0 || service.IsBlocked.Load() || service.IsHeld.Load() || service.FailsProbes.Load() || truth.IsBlocked.Load():
+		case service.MissingMembers.Load() > 0 || service.IsBlocked.Load() || service.IsHeld.Load() || truth.IsBlocked.Load():
 		case a.IsOneshot:
 			return region.PhaseCompleted
 		default:
