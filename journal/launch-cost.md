@@ -42,7 +42,7 @@ Each row adds one change to the row above. These runs were pinned to one contend
 | Timer slack for the runtime's monitor thread | 3.7, 3.3, 1.9 | 3.9, 4.1, 2.2 | 10.0, 9.9, 6.7 |
 
 Only three changes stand out from the noise. For the others the profile is the evidence: the creation of inodes was 10% of the samples, `readStat` fell from 3.4 to 1.8%, and the monitor from 7.8 to 4.8%.
-On several CPUs, the timer slack gained 5 to 17% in four pairs of runs. The saved record had no measurable gain.
+On several CPUs, the timer slack gained 5 to 18% in four pairs of runs. The saved record had no measurable gain.
 
 ## Sharing the memory
 

@@ -16,7 +16,9 @@ func TestChildGetsTheOriginalTimerSlack(t *testing.T) {
 	if err != nil {
 		t.Skipf("another thread's timer slack needs CAP_SYS_NICE: %v", err)
 	}
-	runtime.LockOSThread() // the thread ends with the test
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer func() { requireSuccess(t, unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)) }() // its default; it may be the main thread
 	requireSuccess(t, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(monitorTimerSlack), 0, 0, 0))
 	actual, err := runChild(t, command{path: "/bin/cat", arguments: []string{"cat", "/proc/self/timerslack_ns"}, directory: "/"})
 	if actual != string(expected) || err != nil {
