@@ -47,6 +47,8 @@ type Control struct {
 	ObservedIndex uint64 `json:"observed_index,omitempty"`
 	// Only leaves the dependents of a service out of stop and start.
 	Only bool `json:"only,omitempty"`
+	// Release makes stop give the run_watts of the instances to those that a budget leaves out.
+	Release bool `json:"release,omitempty"`
 	// Force makes stop ignore the order, retry end the attempts that are not ready, handover
 	// accept a region that is not serving, and allow_on exceed a budget.
 	Force bool `json:"force,omitempty"`

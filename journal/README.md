@@ -43,6 +43,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Instances that are in no plan](replacement.md)
 - [Evidence that a silent machine is off](power-evidence.md)
 - [Reservations that yield](yielding-reservations.md)
+- [One admitted set instead of reservations](admitted-set.md)
 - [What only a person can decide](decisions.md)
 - [Stateless scheduling passes](scheduler-passes.md)
 - [The order of starts](start-order.md)

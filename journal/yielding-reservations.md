@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [sequence](../docs/scheduler.md#reservations) reserved power for every declared instance. Under a lowered budget it included the high priorities of dark machines, left out live ones, and did not know that the
+The sequence, which [the admitted set](admitted-set.md) has since replaced, reserved power for every declared instance. Under a lowered budget it included the high priorities of dark machines, left out live ones, and did not know that the
 ledger still charged the dark machines for what it had left out. Live starts then waited for good, or a lower priority took the watts that a higher one needed.
 
 ## Options

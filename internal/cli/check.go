@@ -5,10 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/analysis"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 func init() { registerCommand(newCheckCommand) }
@@ -41,7 +43,13 @@ func runCheck(command *cobra.Command, manifestPath string, outputJSON bool) erro
 	if err != nil {
 		return err
 	}
-	report := analysis.AnalyzeManifest(declared, plan.Compile(declared))
+	compiled := plan.Compile(declared)
+	report := analysis.AnalyzeManifest(declared, compiled)
+	if len(report.Infeasible) == 0 && len(report.TightBudgets) > 0 {
+		if report.Infeasible = analysis.FindLeftOutServices(declared, compiled, scheduler.FindFeasibleInstances(ledger.NewState(compiled))); len(report.Infeasible) > 0 {
+			report.Verdict = analysis.VerdictFailed
+		}
+	}
 	if !outputJSON {
 		report.WriteText(command.OutOrStdout())
 	} else if err := printJSON(command, report); err != nil {

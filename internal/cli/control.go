@@ -125,6 +125,9 @@ func (c controlCommand) buildCommand() *cobra.Command {
 	if c.onlyUsage != "" {
 		flags.BoolVar(&control.Only, "only", false, c.onlyUsage)
 	}
+	if c.action == client.ActionStop {
+		flags.BoolVar(&control.Release, "release", false, "give their run_watts to instances that a budget leaves out; they may then not fit again")
+	}
 	return connectLeader(command, func(ctx context.Context, operator *client.Operator, arguments []string) error {
 		if len(arguments) > 0 {
 			control.Target = arguments[0]

@@ -89,6 +89,8 @@ type Control struct {
 	ObservedIndex region.LedgerIndex
 	// KeepsDependents limits ActionStop and ActionStart of a service to that service.
 	KeepsDependents bool
+	// ReleasesPower makes ActionStop set HasReleasedPower.
+	ReleasesPower bool
 	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
 	// ActionHandover accept a region that is not serving, and ActionAllowOn exceed a budget.
 	IsForced bool
@@ -138,6 +140,9 @@ func (s *State) checkSupervising(*Control) error {
 }
 
 func (s *State) checkStop(control *Control) error {
+	if control.ReleasesPower && !s.HasRules(Version4) {
+		return errors.New("stop --release needs entry version 4; upgrade all ledger nodes first")
+	}
 	if control.IncludesHandedOver {
 		return nil
 	}
@@ -154,7 +159,6 @@ func (s *State) checkStart(control *Control) error {
 func (s *State) applyBudget(control *Control) {
 	s.budgets[control.Target.ID] = control.Budget
 	s.changes.BudgetChanged = true
-	s.trimStopReserves()
 }
 
 // ListWaivedEdges returns the edges that an ActionWaive names: those of one service, or of all, to its dependency.

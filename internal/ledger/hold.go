@@ -148,6 +148,7 @@ func (s *State) applyStop(control *Control) {
 	}
 	for id := range s.ListControlled(control) {
 		s.holdInstance(id)
+		s.releasePower(id, control.ReleasesPower)
 		if control.IsForced {
 			s.orderStop(id)
 		}

@@ -136,7 +136,6 @@ func (s *State) applyActivation(activation *PlanActivation) {
 	if activation.StopsRemoved {
 		s.stopRemoved()
 	}
-	s.trimStopReserves()
 	s.stops.isOutdated = true // the edges may have changed
 	s.advanceStops()
 }

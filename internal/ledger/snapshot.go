@@ -25,7 +25,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.replacements, copied.preparations = maps.Clone(s.replacements), s.preparations.clone()
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	copied.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
-	copied.stopRecords.hadPower = slices.Clone(s.stopRecords.hadPower)
+	copied.stopRecords.released = slices.Clone(s.stopRecords.released)
 	return &Snapshot{copied}
 }
 

@@ -221,9 +221,6 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	if previous.Phase != updated.Phase {
 		s.skipPreparation(id)
 	}
-	if previous.Generation != updated.Generation {
-		s.setHadPower(id, false)
-	}
 
 	if placement := s.plan.Instances[id]; placement.IsRemoved { // it may have released a port, a start limit or power
 		s.changes.Grantable = append(s.changes.Grantable, placement.Machine)

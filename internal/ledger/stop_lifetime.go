@@ -19,7 +19,7 @@ type stopRecords struct {
 	instanceIndexes []region.LedgerIndex
 	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
 	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
-	hadPower        []bool             // by instance: HadPowerAtStop. A missing row is false.
+	released        []bool             // by instance: the last ActionStop of it had ReleasesPower. A missing row is false.
 }
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
@@ -43,6 +43,31 @@ func (r *records) setStopIndex(id region.InstanceID, index region.LedgerIndex) {
 	}
 }
 
+// HasReleasedPower reports whether a stop order holds a declared instance, and lets others take its power.
+func (s *State) HasReleasedPower(id region.InstanceID) bool {
+	return s.stopRecords.isPowerReleased(id) && s.instances[id].IsHeld()
+}
+
+func (r *stopRecords) isPowerReleased(id region.InstanceID) bool {
+	return int(id) < len(r.released) && r.released[id]
+}
+
+// setReleased ignores a replacement, which keeps no power through a stop.
+func (r *records) setPowerReleased(id region.InstanceID, isReleased bool) {
+	if stops := &r.stopRecords; !id.IsReplacement() && stops.isPowerReleased(id) != isReleased {
+		stops.released = append(stops.released, make([]bool, len(r.instances)-len(stops.released))...)
+		stops.released[id] = isReleased
+	}
+}
+
+// releasePower follows holdInstance. The instance may have been held before, so that no other change reports it.
+func (s *State) releasePower(id region.InstanceID, isReleased bool) {
+	if !id.IsReplacement() && s.stopRecords.isPowerReleased(id) != isReleased {
+		s.setPowerReleased(id, isReleased)
+		s.changes.Instances = append(s.changes.Instances, id)
+	}
+}
+
 // IsRegionStopped reports whether a stop of the region has been followed by no start of all that it holds, no handover and no recovery.
 func (s *State) IsRegionStopped() bool { return s.stopRecords.regionIndex != 0 }
 
@@ -50,7 +75,6 @@ func (s *State) holdInstance(id region.InstanceID) {
 	s.setHold(id, s.GetInstance(id).Hold|HoldGrants)
 	if s.HasRules(Version3) {
 		s.setStopIndex(id, s.index)
-		s.recordPowerAtStop(id)
 	}
 	s.stops.isOutdated = true
 }
@@ -58,6 +82,7 @@ func (s *State) holdInstance(id region.InstanceID) {
 func (s *State) releaseInstance(id region.InstanceID) {
 	s.setHold(id, s.GetInstance(id).Hold&^HoldGrants)
 	s.setStopIndex(id, 0)
+	s.setPowerReleased(id, false)
 }
 
 // stopMachines records a stop on the machines of its target. That of the region leaves out the spare machines, which a later
@@ -87,9 +112,6 @@ func (s *State) startMachines(started target.Target) {
 func (s *State) endStopsOfFormerBoot(id region.MachineID, formerBootIndex region.LedgerIndex) {
 	loss, _ := s.machines[id].findLastLoss()
 	s.endStopsBefore(id, max(loss.Index, formerBootIndex, s.stopRecords.expiryIndex))
-	for _, instance := range s.plan.ListHostedInstances(id) {
-		s.setHadPower(instance, false)
-	}
 }
 
 func (s *State) endStopsBefore(machine region.MachineID, endIndex region.LedgerIndex) {
@@ -189,7 +211,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 		return
 	}
 	carried.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
-	carried.stopRecords.hadPower = slices.Clone(s.stopRecords.hadPower)
+	carried.stopRecords.released = slices.Clone(s.stopRecords.released)
 	hasNoOrder, isMoved := map[region.InstanceID]bool{}, map[region.InstanceID]bool{}
 	for _, id := range reused {
 		hasNoOrder[id] = true
@@ -230,7 +252,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 			record.Hold, index = record.Hold|HoldGrants, machineIndex
 		}
 		carried.setStopIndex(id, index)
-		carried.setHadPower(id, inheritsOrder && s.plan.IsDeclared(origin) && s.HadPowerAtStop(origin))
+		carried.setPowerReleased(id, inheritsOrder && s.HasReleasedPower(origin))
 	}
 }
 
@@ -287,10 +309,10 @@ func (s *State) migrateControls() {
 }
 
 func (r *stopRecords) encode() *lumenpb.StopRecords {
-	if r.instanceIndexes == nil && r.hadPower == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
+	if r.instanceIndexes == nil && r.released == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
 		return nil
 	}
-	return &lumenpb.StopRecords{InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex), HadPower: r.hadPower}
+	return &lumenpb.StopRecords{InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex), Released: r.released}
 }
 
 func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
@@ -298,6 +320,6 @@ func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
 	if indexes := message.GetInstanceIndexes(); len(indexes) > 0 {
 		decoded.instanceIndexes = column.Convert[region.LedgerIndex](indexes)
 	}
-	decoded.hadPower = message.GetHadPower()
+	decoded.released = message.GetReleased()
 	return decoded
 }

@@ -112,6 +112,7 @@ type Control struct {
 	IncludesHandedOver bool                   `protobuf:"varint,100,opt,name=includes_handed_over,json=includesHandedOver,proto3" json:"includes_handed_over,omitempty"`
 	MinReady           uint32                 `protobuf:"varint,140,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
 	IsAutomatic        bool                   `protobuf:"varint,260,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
+	ReleasesPower      bool                   `protobuf:"varint,261,opt,name=releases_power,json=releasesPower,proto3" json:"releases_power,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -233,6 +234,13 @@ func (x *Control) GetMinReady() uint32 {
 func (x *Control) GetIsAutomatic() bool {
 	if x != nil {
 		return x.IsAutomatic
+	}
+	return false
+}
+
+func (x *Control) GetReleasesPower() bool {
+	if x != nil {
+		return x.ReleasesPower
 	}
 	return false
 }
@@ -392,7 +400,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\xe0\x03\n" +
+	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\x88\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -410,7 +418,8 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	" \x01(\bR\bisForced\x120\n" +
 	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\x12\x1c\n" +
 	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\x12\"\n" +
-	"\fis_automatic\x18\x84\x02 \x01(\bR\visAutomatic\"W\n" +
+	"\fis_automatic\x18\x84\x02 \x01(\bR\visAutomatic\x12&\n" +
+	"\x0ereleases_power\x18\x85\x02 \x01(\bR\rreleasesPower\"W\n" +
 	"\x0fLoweredMinReady\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

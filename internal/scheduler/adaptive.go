@@ -154,7 +154,7 @@ func (r *adaptiveRanker) isHeadroomShrinking() bool {
 // mayDelayStarts reports whether starts may wait beside idle power, or for preparations. It excludes a region with rollouts,
 // which make that choice themselves, and a shortage, in which starts go by priority.
 func (r *adaptiveRanker) mayDelayStarts() bool {
-	return r.scheduler.isLargeRegion() && !r.scheduler.reservations.isServingImpossible() && r.isHeadroomShrinking()
+	return r.scheduler.isLargeRegion() && !r.scheduler.isServingImpossible && r.isHeadroomShrinking()
 }
 
 func (r *adaptiveRanker) prefersPreparations() bool {
@@ -184,7 +184,7 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
 	urgent := score{r.priorities[id], predicted.pathSeconds}
-	if r.scheduler.reservations.isServingImpossible() {
+	if r.scheduler.isServingImpossible {
 		// The headroom shrinks to nearly nothing, so the last starts take hours and must have the lowest priority.
 		appendTask(task{activeLimit: quota}, urgent)
 		appendTask(task{}, score{tier(r.scheduler.plan.Services[id].EffectivePriority), -1 / (1 + predicted.single.getYield())})

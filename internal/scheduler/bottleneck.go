@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
@@ -78,7 +79,11 @@ func (s *trackedState) getBottleneckCapacity() float64 {
 }
 
 func (s *trackedState) updateBottleneck() {
-	s.bottleneck = findBottleneck(s.state)
+	previous := s.bottleneck
+	s.bottleneck = s.planDemands.findBottleneck(s.state)
+	if s.bottleneck.kind == previous.kind && slices.Equal(s.bottleneck.domains, previous.domains) {
+		return
+	}
 	for service := range s.services {
 		s.services[service].pooledIdleCount = 0
 		for _, id := range s.plan.Services[service].Instances {
@@ -89,10 +94,27 @@ func (s *trackedState) updateBottleneck() {
 	}
 }
 
+// planDemands is the part of the search for the bottleneck that no budget changes.
+type planDemands struct {
+	byDomain    []demand
+	startLimits []bottleneck // the slowest of each kind
+}
+
+func newPlanDemands(state *ledger.State) planDemands {
+	compiled := state.Plan()
+	p := planDemands{make([]demand, len(compiled.Domains)), []bottleneck{findDependencyBottleneck(state), findMachineBottleneck(compiled)}}
+	for machine, total := range sumMachineDemands(compiled, domainResource) {
+		for _, domain := range compiled.GetDomainPath(region.MachineID(machine)) {
+			p.byDomain[domain].add(total, 1)
+		}
+	}
+	return p
+}
+
 // findBottleneck judges by the start estimates and the present budgets.
-func findBottleneck(state *ledger.State) bottleneck {
-	found := findDomainBottleneck(state)
-	for _, other := range []bottleneck{findDependencyBottleneck(state), findMachineBottleneck(state.Plan())} {
+func (p *planDemands) findBottleneck(state *ledger.State) bottleneck {
+	found := findDomainBottleneck(state, p.byDomain)
+	for _, other := range p.startLimits {
 		if other.drainSeconds > found.drainSeconds {
 			found = other
 		}
@@ -113,14 +135,8 @@ func sumMachineDemands(compiled *plan.Plan, kind resourceKind) []demand {
 	return demands
 }
 
-func findDomainBottleneck(state *ledger.State) bottleneck {
+func findDomainBottleneck(state *ledger.State, demands []demand) bottleneck {
 	compiled, found := state.Plan(), bottleneck{kind: domainResource}
-	demands := make([]demand, len(compiled.Domains))
-	for machine, total := range sumMachineDemands(compiled, domainResource) {
-		for _, domain := range compiled.GetDomainPath(region.MachineID(machine)) {
-			demands[domain].add(total, 1)
-		}
-	}
 	getDrainSeconds := func(id region.DomainID) float64 {
 		return demands[id].computeDrainSeconds(float64(getCapacity(state, id)))
 	}
@@ -133,11 +149,11 @@ func findDomainBottleneck(state *ledger.State) bottleneck {
 			found.domains = append(found.domains, id)
 		}
 	}
-	isPooled := make([]bool, len(compiled.Machines))
-	for id := range isPooled {
-		isPooled[id] = slices.ContainsFunc(compiled.GetDomainPath(region.MachineID(id)), isCongested)
+	isPooled := column.Map(compiled.Domains, func(domain plan.Domain) bool { return slices.ContainsFunc(domain.Path, isCongested) })
+	found.byMachine = make([]bool, len(compiled.Machines))
+	for id := range found.byMachine {
+		found.byMachine[id] = isPooled[compiled.Machines[id].Domain]
 	}
-	found.byMachine = isPooled
 	return found
 }
 

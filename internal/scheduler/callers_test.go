@@ -50,11 +50,19 @@ func TestUnplannedCallerTakesNoPowerOfADeclaredInstance(t *testing.T) {
 - {name: db, type: gated, priority: 0, start_watts: 900, run_watts: 100, machines: [m1]}
 - {name: web, type: gated, replace: always, start_watts: 200, run_watts: 200, machines: [m1]}`)
 	l.reportCallers(1, webCaller)
-	l.expectAdded(0)
+	added := l.expectAdded(1)
+	l.reportCallers(1, ledger.Callers{Instances: added})
+	expectPhase := func(expected region.Phase) {
+		l.advanceTime(5 * time.Second)
+		if actual := l.state.GetInstance(added[0]).Phase; actual != expected {
+			t.Fatalf("the added instance is %s, expected %s", actual, expected)
+		}
+	}
+	expectPhase(region.PhaseIdle)
 	l.reportCallers(0, ledger.Callers{Instances: []region.InstanceID{0}})
 	l.expectStarting(startCounts{"db": 1})
 	l.reportStarts("db", region.PhaseRunning)
-	l.expectAdded(1)
+	expectPhase(region.PhaseStarting)
 }
 
 func TestLostGatedInstanceIsNotReplaced(t *testing.T) {

@@ -87,7 +87,7 @@ func (s *Scheduler) trackEarlyExit(now clock.Instant, exit earlyExit) {
 	s.retries.resets.earlyExits.Push(now, exit)
 	if id := exit.Instance; !id.IsReplacement() && s.state.GetInstance(id).IsExhausted(s.plan.GetService(id).MaxAttempts) {
 		s.yield.resettableExits[id] = max(s.yield.resettableExits[id], exit.Generation)
-		s.requestRebuild(now)
+		s.observeAdmission(now, id)
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *Scheduler) expireResetTimers(now clock.Instant) {
 			resets.earlyExits.Push(now.Add(dependencyCheckInterval), exit)
 		case s.yield.resettableExits[exit.Instance] == exit.Generation:
 			delete(s.yield.resettableExits, exit.Instance)
-			s.requestRebuild(now)
+			s.observeAdmission(now, exit.Instance)
 		}
 	}
 }

@@ -9,10 +9,10 @@ import (
 )
 
 // CountLostMachines returns the number of machines with IsMachineLost.
-func (s *reservationState) CountLostMachines() int { return int(s.silence.lost.Count()) }
+func (s *admissionState) CountLostMachines() int { return int(s.silence.lost.Count()) }
 
 // ListLostMachines yields the machines with IsMachineLost.
-func (s *reservationState) ListLostMachines() iter.Seq[region.MachineID] {
+func (s *admissionState) ListLostMachines() iter.Seq[region.MachineID] {
 	return func(yield func(region.MachineID) bool) {
 		for id := range s.silence.lost.EachSet() {
 			if !yield(region.MachineID(id)) {
@@ -42,7 +42,7 @@ func (s *Scheduler) IsFenceNeeded(machine region.MachineID) bool {
 }
 
 // lacksInstances reports whether a service with replace: after_fence cannot reach min_ready without a lost machine.
-func (s *reservationState) lacksInstances(service region.ServiceID) bool {
+func (s *admissionState) lacksInstances(service region.ServiceID) bool {
 	if s.state.ReadySet().IsServiceReady(service) {
 		return false
 	}
@@ -61,7 +61,6 @@ func (s *reservationState) lacksInstances(service region.ServiceID) bool {
 }
 
 // isPowerShort reports whether a domain cannot hold all its instances in every order, or has no room for the largest start now.
-func (s *reservationState) isPowerShort(domain region.DomainID) bool {
-	return s.reservations.isBinding() && s.reservations.domains[domain] != nil ||
-		s.state.GetDraw(domain)+s.reservations.maxStartWatts > s.state.GetBudget(domain)
+func (s *admissionState) isPowerShort(domain region.DomainID) bool {
+	return s.getSlack(domain) < 0 || s.state.GetDraw(domain)+s.maxStartWatts > s.state.GetBudget(domain)
 }

@@ -6,7 +6,6 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 // blockedGroup is a group that lacks the capacity for count of its members.
@@ -56,11 +55,11 @@ func (s *Scheduler) chooseMembers(service region.ServiceID, count int) (blocked 
 		if !s.instances[id].isAvailable {
 			continue
 		}
-		switch reason := s.state.CheckStart(id).Reason; {
+		switch reason := s.checkStart(id).Reason; {
 		case reason == ledger.ReasonMachine || reason == ledger.ReasonLocalDependency:
 			s.parkInstance(id, reason)
 		case reason == ledger.ReasonPortHeld: // only an operator stops a removed instance, so a hold for this member could last indefinitely
-		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id) || !s.respectsReservations(id):
+		case reason == ledger.ReasonServiceLimit || !s.candidates.isInOpenDomain(id):
 		case reason != ledger.ReasonNone:
 			blocked = append(blocked, id)
 		default:
@@ -85,21 +84,14 @@ func (s *Scheduler) holdForGroup(group blockedGroup) {
 	}
 }
 
-// holdMembers holds the capacity of the members that fit, as far as the reservations permit them together, and reports whether those are enough.
+// holdMembers holds the capacity of the admitted members that fit, and reports whether those are enough.
 func (s *Scheduler) holdMembers(group blockedGroup, fits func(region.InstanceID) bool) (isComplete bool) {
-	heldCount := len(s.wave.held)
 	for _, id := range group.members {
-		if group.count > 0 && fits(id) && s.respectsReservations(id) {
+		if group.count > 0 && fits(id) && s.isAdmitted(id) {
 			s.holdCapacity(id)
-			s.reservations.move(id, s.instances[id].getStage(), stageStarting)
-			s.reservations.trialMembers = s.wave.held[heldCount:]
 			group.count--
 		}
 	}
-	for _, id := range s.wave.held[heldCount:] {
-		s.reservations.move(id, stageStarting, s.instances[id].getStage())
-	}
-	s.reservations.trialMembers = nil
 	return group.count <= 0
 }
 
@@ -113,36 +105,10 @@ func (s *Scheduler) applyPendingHolds() {
 
 // isWholeGroup reports whether capacity is held for all members. A group with start_together: all
 // that can never fit whole starts as a quorum, since that may be enough.
-func (s *reservationState) isWholeGroup(id region.ServiceID) bool {
+func (s *admissionState) isWholeGroup(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
-	return service.StartTogether == manifest.TogetherAll && !s.reservations.isSplit(id) && !s.hasLostRoom(id) &&
+	return service.StartTogether == manifest.TogetherAll && !s.order.splitGroups.Test(uint(id)) &&
 		!s.services[id].exceedsMachineLimits && !isAboveServiceLimits(s.state, id, len(service.Instances))
-}
-
-// hasLostRoom reports whether the remaining members can no longer start at once beside what has begun to run
-// since their turn in the sequence. That follows only a loss of members.
-func (s *reservationState) hasLostRoom(id region.ServiceID) bool {
-	r, service := s.reservations, &s.plan.Services[id]
-	if !r.isBinding() {
-		return false
-	}
-	if o := r.reordering; o != nil && !o.canStartWhole(id, s.getStarted(o)) {
-		return true
-	}
-	surges := map[region.DomainID]region.Milliwatts{}
-	for _, member := range service.Instances {
-		if s.instances[member].getStage() != stageFinished && !s.IsLeftOut(member) {
-			for _, domain := range s.plan.GetDomainPath(s.plan.Instances[member].Machine) {
-				surges[domain] += getSurgeWatts(service)
-			}
-		}
-	}
-	for domain, surge := range surges {
-		if tight := r.domains[domain]; tight != nil && surge > tight.computeRoom(r.getRank(service.Instances[0], id)) {
-			return true
-		}
-	}
-	return false
 }
 
 // isAboveServiceLimits reports whether a service can never have startCount instances starting at once.
@@ -157,21 +123,7 @@ func isAboveServiceLimits(state *ledger.State, id region.ServiceID, startCount i
 // once. Such a group can have a starting member from an earlier plan, and its holds would never end.
 func (s *trackedState) exceedsMachineLimits(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
-	admittedCount := countAdmittedStarts(s.plan, service.Instances)
-	return admittedCount < service.MinReady
-}
-
-// countAdmittedStarts returns how many of instances the max_starts of their machines admit at once.
-func countAdmittedStarts(compiled *plan.Plan, instances []region.InstanceID) (admittedCount int) {
-	startCounts := map[region.MachineID]int{}
-	for _, id := range instances {
-		machine := compiled.Instances[id].Machine
-		if limit := compiled.Machines[machine].MaxStarts; limit == 0 || startCounts[machine] < limit {
-			startCounts[machine]++
-			admittedCount++
-		}
-	}
-	return admittedCount
+	return len(listConcurrentStarts(s.plan, service.Instances, nil)) < service.MinReady
 }
 
 // continueGroups serves the partly started groups ahead of all ranks. Their members hold capacity
@@ -223,20 +175,20 @@ func (s *trackedState) awaitsLocalDependency(service region.ServiceID) bool {
 
 // listRemainingMembers returns the members that may yet need capacity, which includes those that
 // were running on a machine that has fallen silent.
-func (s *reservationState) listRemainingMembers(service region.ServiceID) []region.InstanceID {
+func (s *admissionState) listRemainingMembers(service region.ServiceID) []region.InstanceID {
 	return slices.DeleteFunc(slices.Clone(s.plan.Services[service].Instances), func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
-		return !tracked.getStage().isPending() || tracked.phase.DrawsStartWatts() || s.isAbandoned(id)
+		return !tracked.isPending() || tracked.phase.DrawsStartWatts() || s.isAbandoned(id) || s.IsLeftOut(id)
 	})
 }
 
-// isAbandoned reports whether an instance has used its max_attempts or is on a machine whose reservations have yielded.
-func (s *reservationState) isAbandoned(id region.InstanceID) bool {
+// isAbandoned reports whether an instance has used its max_attempts or is on a machine that has yielded.
+func (s *admissionState) isAbandoned(id region.InstanceID) bool {
 	return s.state.CheckRecord(id) == ledger.ReasonMaxAttempts || s.yield.machines.Test(uint(s.plan.Instances[id].Machine))
 }
 
 // hasEnoughMembers reports whether at least min_ready members are not abandoned.
-func (s *reservationState) hasEnoughMembers(id region.ServiceID) bool {
+func (s *admissionState) hasEnoughMembers(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return len(slices.DeleteFunc(slices.Clone(service.Instances), s.isAbandoned)) >= service.MinReady
 }

@@ -43,7 +43,7 @@ func (s *Scheduler) takesKeptStart(id region.InstanceID) bool {
 	}
 	return slices.ContainsFunc(kept.instances[placement.Machine], func(critical region.InstanceID) bool {
 		tracked := &s.instances[critical]
-		return tracked.isIdle() && tracked.failures == 0 && tracked.prospect == startExpected && !s.IsLeftOut(critical) &&
+		return tracked.isIdle() && tracked.failures == 0 && !isStoppedIdle(s.state, critical) && !needsOperator(s.state, critical) && !s.IsLeftOut(critical) &&
 			!s.state.ReadySet().IsServiceReady(s.plan.Instances[critical].Service)
 	})
 }
@@ -59,7 +59,7 @@ func (s *Scheduler) hasUntimelyStart(now clock.Instant, machine region.MachineID
 
 // starvesNeighbor reports whether a crash loop would take its machine's last start from an instance that waits
 // for a service-level limit. Beside a second crash loop in that limit, the two might never be free at once.
-func (s *reservationState) starvesNeighbor(id region.InstanceID) bool {
+func (s *admissionState) starvesNeighbor(id region.InstanceID) bool {
 	machine := s.plan.Instances[id].Machine
 	if !s.instances[id].isFailing || s.state.CountMachineStarts(machine) != s.plan.Machines[machine].MaxStarts-1 {
 		return false

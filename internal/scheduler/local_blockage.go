@@ -117,8 +117,8 @@ func (s *trackedState) awaitsOnMachine(machine region.MachineID, service region.
 
 // hasLocalDependency reports whether a hard dependency of service with machine scope has an instance on machine that matches.
 func (s *trackedState) hasLocalDependency(machine region.MachineID, service region.ServiceID, matches func(region.InstanceID) bool) bool {
-	return slices.ContainsFunc(s.plan.Services[service].Dependencies, func(id plan.EdgeID) bool {
-		edge := s.plan.Edges[id]
-		return edge.MachineScope && !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), matches)
+	return slices.ContainsFunc(s.state.ListLocalEdges(service), func(id plan.EdgeID) bool {
+		edge := &s.plan.Edges[id]
+		return !edge.Soft && slices.ContainsFunc(s.plan.ListLocalInstances(machine, edge.To), matches)
 	})
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // judgeLoss applies the replace policy of a service to one of its instances or replacements.
-func (s *reservationState) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
+func (s *admissionState) judgeLoss(service region.ServiceID, machine region.MachineID, record ledger.Instance, isOverdue bool) lossCause {
 	declared := &s.plan.Services[service]
 	isExhausted := record.IsExhausted(declared.MaxAttempts)
 	switch {
@@ -92,6 +92,6 @@ func (s *Scheduler) observeMachineLoss(now clock.Instant, machine region.Machine
 }
 
 // IsMachineLost reports whether a machine is fenced, or has been silent for replace_after.
-func (s *reservationState) IsMachineLost(machine region.MachineID) bool {
+func (s *admissionState) IsMachineLost(machine region.MachineID) bool {
 	return s.silence.isLost(machine)
 }

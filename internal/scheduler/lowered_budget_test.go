@@ -60,7 +60,7 @@ func TestLoweredBudgetEndsTheStopReservesThatItCannotHold(t *testing.T) {
 	}
 }
 
-// G5. auth has taken the run_watts of api, so what is left holds only one of db and api.
+// G5. auth takes the run_watts of api only after a release. What is left then holds only one of db and api.
 func TestStopReserveYieldsToItsOwnDependency(t *testing.T) {
 	for _, edge := range []string{"db", "{service: db, scope: machine}"} {
 		services := `services:
@@ -71,7 +71,10 @@ func TestStopReserveYieldsToItsOwnDependency(t *testing.T) {
 		l.activatePlan(hundredWatts+services+"\n  - {name: auth, priority: 0, start_watts: 40, run_watts: 40, machines: [m2]}", ledger.PlanActivation{})
 		l.stopRunningService("api")
 		l.advanceTime(maxBackoff)
+		l.expectStarting(startCounts{})
+		l.releaseService("api")
 		l.finishSoleStarts("auth")
+		l.controlService(ledger.ActionStop, "api")
 		l.exitInstances("db/0")
 		l.expectStarting(startCounts{"db": 1})
 	}

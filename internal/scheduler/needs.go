@@ -15,7 +15,7 @@ type needScope int64
 
 const (
 	minReadyScope needScope = math.MinInt64 + iota // any min_ready instances
-	sequenceScope                                  // all that the sequence of the reservations includes
+	memberScope                                    // all members of the admitted set
 )
 
 type needKey struct {
@@ -97,7 +97,7 @@ func (g *needGraph) listAwaitedNeeds(id region.InstanceID) (awaited []*need) {
 		awaited = append(awaited, g.getNeed(placement.Service, minReadyScope))
 	}
 	if len(awaited) == 0 && g.blockages.MayAwaitMember(id) {
-		awaited = append(awaited, g.getNeed(placement.Service, sequenceScope))
+		awaited = append(awaited, g.getNeed(placement.Service, memberScope))
 	}
 	return awaited
 }
@@ -121,7 +121,7 @@ func (g *needGraph) listMembers(n *need) (members []region.InstanceID, requiredC
 	switch service := &g.plan.Services[n.service]; n.scope {
 	case minReadyScope:
 		return service.Instances, g.state.GetMinReady(n.service)
-	case sequenceScope:
+	case memberScope:
 		members = slices.DeleteFunc(slices.Clone(service.Instances), g.IsLeftOut)
 	default:
 		members = g.plan.ListLocalInstances(region.MachineID(n.scope), n.service)
@@ -186,30 +186,18 @@ func (g *needGraph) computeConcurrency(n *need) int {
 	for count > 1 && isAboveServiceLimits(g.state, n.service, count) {
 		count--
 	}
-	if n.isGroup || n.scope == sequenceScope {
+	if n.isGroup || n.scope == memberScope {
 		return 1
 	}
 	return max(1, count)
 }
 
-// addCandidates adds the instances that the reservations permit, those of a group all together.
+// addCandidates adds the instances that the start order does not postpone.
 func (g *needGraph) addCandidates(n *need, idle []region.InstanceID) {
-	var refused []region.InstanceID
-	for _, id := range idle {
-		if !g.respectsReservations(id) {
-			refused = append(refused, id)
-			continue
-		}
-		n.candidates = append(n.candidates, id)
-		if n.isGroup {
-			g.instances[id].isProposed = true
-			g.refreshCondition(id)
-			defer g.withdrawProposal(id)
-		}
-	}
-	n.candidates = g.sortByFailures(n.candidates)
-	if len(refused) > 0 && g.scannedCount < maxSelectionSteps && (n.isGroup || len(n.candidates) < n.missingCount) {
-		g.addPrecedingNeeds(n, refused[0])
+	idleCount := len(idle)
+	n.candidates = g.sortByFailures(slices.DeleteFunc(idle, func(id region.InstanceID) bool { return !g.isAdmitted(id) }))
+	if len(n.candidates) < idleCount && g.scannedCount < maxSelectionSteps && (n.isGroup || len(n.candidates) < n.missingCount) {
+		g.addPrecedingNeeds(n)
 	}
 }
 
@@ -226,16 +214,14 @@ func (s *trackedState) lacksOnlyCapacity(id region.InstanceID) bool {
 	return s.services[s.plan.GetServiceID(id)].isGateOpen && (reason == ledger.ReasonNone || reason.IsCapacity())
 }
 
-// addPrecedingNeeds adds the services whose reservations may keep an instance waiting.
-func (g *needGraph) addPrecedingNeeds(n *need, id region.InstanceID) {
-	r := g.reservations
-	rank := r.getRank(id, n.service)
+// addPrecedingNeeds adds the services for which the start order may postpone an instance.
+func (g *needGraph) addPrecedingNeeds(n *need) {
+	isPreceding := func(id region.InstanceID) bool {
+		return g.instances[id].isIdle() && g.isAdmitted(id) && g.isInTightDomain(g.plan.Instances[id].Machine)
+	}
 	for _, service := range g.plan.Order {
-		isEarlier := func(other region.InstanceID) bool {
-			return g.instances[other].isIdle() && !g.IsLeftOut(other) && (r.reordering != nil || r.getRank(other, service) < rank)
-		}
-		if g.services[service].idleCount > 0 && slices.ContainsFunc(g.plan.Services[service].Instances, isEarlier) {
-			n.addChildren(g.getNeed(service, sequenceScope))
+		if g.services[service].idleCount > 0 && slices.ContainsFunc(g.plan.Services[service].Instances, isPreceding) {
+			n.addChildren(g.getNeed(service, memberScope))
 		}
 	}
 	g.stepCount += len(g.plan.Instances)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -42,4 +43,56 @@ func computeDepths(compiled *plan.Plan) []int {
 		}
 	}
 	return depths
+}
+
+// sortByMinReadyWatts returns a copy of services in the order that brings the most of them to min_ready.
+func sortByMinReadyWatts(compiled *plan.Plan, services []region.ServiceID) []region.ServiceID {
+	getWatts := func(id region.ServiceID) region.Milliwatts {
+		return compiled.Services[id].GetSteadyWatts() * region.Milliwatts(compiled.Services[id].MinReady)
+	}
+	return slices.SortedFunc(slices.Values(services), func(a, b region.ServiceID) int {
+		return cmp.Or(cmp.Compare(getWatts(a), getWatts(b)), cmp.Compare(compiled.Services[a].Name, compiled.Services[b].Name))
+	})
+}
+
+// insertDependencies returns services with each one's hard dependencies moved ahead of it.
+func insertDependencies(compiled *plan.Plan, services []region.ServiceID) []region.ServiceID {
+	result := make([]region.ServiceID, 0, len(services))
+	isVisited := make([]bool, len(compiled.Services))
+	var visit func(region.ServiceID)
+	visit = func(id region.ServiceID) {
+		if isVisited[id] {
+			return
+		}
+		isVisited[id] = true
+		for _, edgeID := range compiled.Services[id].Dependencies {
+			if edge := compiled.Edges[edgeID]; !edge.Soft {
+				visit(edge.To)
+			}
+		}
+		result = append(result, id)
+	}
+	for _, id := range services {
+		visit(id)
+	}
+	return result
+}
+
+// A quota is min_ready with a margin for stragglers and dead machines.
+const (
+	quotaFactor     = 1.1
+	quotaExtraCount = 2
+)
+
+// isIndivisible reports whether others may need any instance of a service, whatever its min_ready.
+func isIndivisible(compiled *plan.Plan, id region.ServiceID) bool {
+	return compiled.Services[id].StartTogether != manifest.TogetherNone || compiled.IsNeededLocally(id)
+}
+
+func computeQuota(compiled *plan.Plan, id region.ServiceID) int {
+	service := &compiled.Services[id]
+	if isIndivisible(compiled, id) {
+		return len(service.Instances)
+	}
+	return min(len(service.Instances), int(quotaFactor*float64(service.MinReady))+quotaExtraCount)
 }

@@ -49,7 +49,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				s.refreshLoss(grant.Instance)
 				s.replacer.blockages.observeMachine(s.plan.Instances[grant.Instance].Machine, true)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
-				s.needsPass, s.reservations.isOutdated, s.preemption.isOutdated = true, true, true
+				s.needsPass, s.preemption.isOutdated = true, true
 			}
 		}
 	}

@@ -59,10 +59,10 @@ func (s *Scheduler) isDomainAwaited(domain region.DomainID) bool {
 		return false
 	}
 	id := waiter.instance
-	tracked, service, reason := &s.instances[id], &s.services[s.plan.Instances[id].Service], s.state.CheckStart(id).Reason
-	return service.groupPass == waiter.groupPass && service.isGateOpen && !tracked.isProposed && !tracked.isParked && !tracked.wasOverdue && !s.IsLeftOut(id) &&
+	tracked, service, reason := &s.instances[id], &s.services[s.plan.Instances[id].Service], s.checkStart(id).Reason
+	return service.groupPass == waiter.groupPass && service.isGateOpen && !tracked.isProposed && !tracked.isParked && !tracked.wasOverdue &&
 		(reason == ledger.ReasonNone || reason == ledger.ReasonBudget) && s.shares.fitsAfterTransientStarts(id) &&
-		s.findExceededShare(id) == noResource && s.respectsReservations(id)
+		s.findExceededShare(id) == noResource
 }
 
 // delaysOverdueWaiter reports whether an instance is such a retry.

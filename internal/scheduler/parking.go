@@ -170,6 +170,6 @@ func (s *Scheduler) checkCandidate(id region.InstanceID) ledger.Rejection {
 		last.rejection.Reason == ledger.ReasonMachineLimit && s.state.IsMachineSaturated(placement.Machine)) {
 		return last.rejection
 	}
-	*last = rejectedPlacement{local, s.wave.passCount, s.state.CheckStart(id)}
+	*last = rejectedPlacement{local, s.wave.passCount, s.checkStart(id)}
 	return last.rejection
 }

@@ -8,7 +8,7 @@ import (
 // AdoptState makes a scheduler that was built for a ledger.Successor follow state, which has taken over that
 // successor. missed is its Missed. No pass must have run.
 func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *ledger.Changes) {
-	s.state, s.shares.state, s.reservations.state, s.softEdges.state, s.wave.trial = state, state, state, state, state.NewTrial()
+	s.state, s.shares.state, s.softEdges.state, s.wave.trial = state, state, state, state.NewTrial()
 	s.replacer.trial = state.NewTrial()
 	// A soft_timeout counts from the activation at the earliest. ModeChanged has every gate and soft timer checked again.
 	s.softEdges.stopTimers()

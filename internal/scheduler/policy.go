@@ -9,7 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// Policy selects the order of starts. Reservations, shares and groups apply under every policy.
+// Policy selects the order of starts. The admitted set, shares and groups apply under every policy.
 // It implements the value of a command-line flag.
 type Policy uint8
 

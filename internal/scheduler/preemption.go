@@ -73,8 +73,10 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	// While starts are blocked, time alone can permit a preemption.
 	p.isOutdated, p.admissions, p.blockedPower = len(blocked) > 0, nil, blockedPower{}
 	s.updateOrderTimes(now, blocked)
-	s.observeBlockedStarts(now, blockages, blocked)
-	preemptions := s.listAnticipatedPreemptions(now)
+	if s.admitted != nil && len(blocked)+len(s.blockedStarts) > 0 {
+		s.requestUpdate(now.Add(minPassInterval), false)
+	}
+	preemptions := s.listAnticipatedPreemptions(now, blockages)
 	if len(blocked) > 0 && len(preemptions) == 0 {
 		selected := s.buildNeedGraph(now, blockages, blocked).selectVictims()
 		p.blockedPower = selected.sumBlockedPower()
@@ -83,6 +85,30 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	}
 	p.nextTime = now.Add(max(minPassInterval, s.speed.ToClock(blockageInterval)) + blockageStepDelay*time.Duration(stepCount))
 	return preemptions
+}
+
+// listAnticipatedPreemptions stops the obstructing starts while they are still blocked.
+func (s *Scheduler) listAnticipatedPreemptions(now clock.Instant, blockages *ledger.BlockageCache) []ledger.Preemption {
+	preemption := ledger.Preemption{IsAnticipated: true}
+	for _, id := range s.order.obstructing {
+		if record := s.state.GetInstance(id); blockages.IsBlocked(id) && s.mayPreempt(now, id) {
+			preemption.Victims = append(preemption.Victims, region.Grant{Instance: id, Generation: record.Generation})
+			preemption.AllowsRepeat = preemption.AllowsRepeat || record.WasPreempted()
+		}
+	}
+	if len(preemption.Victims) == 0 {
+		return nil
+	}
+	largestSurge := region.Milliwatts(-1)
+	for id := range region.InstanceID(len(s.instances)) {
+		if surge := getSurgeWatts(s.plan.GetService(id)); surge > largestSurge && !s.IsLeftOut(id) && s.state.MayAnticipate(id) && s.isInTightDomain(s.plan.Instances[id].Machine) {
+			preemption.Beneficiary, largestSurge = id, surge
+		}
+	}
+	if largestSurge < 0 {
+		return nil
+	}
+	return []ledger.Preemption{preemption}
 }
 
 // listBlockedStarts returns those on confirmed machines, and the number of rows that it visited.
@@ -152,9 +178,9 @@ func (s *Scheduler) isExiting(now clock.Instant, id region.InstanceID) bool {
 	return hasOrder && now.Sub(orderTime) <= s.speed.ToClock(s.plan.GetService(id.Original()).StopTimeout)+blockageInterval
 }
 
-// isPreemptible reports whether a declared instance is a blocked start that a preemption would end.
+// isPreemptible reports whether an instance is a blocked start that a preemption would end.
 func isPreemptible(compiled *plan.Plan, blockages *ledger.BlockageCache, id region.InstanceID) bool {
-	return blockages.IsBlocked(id) && !compiled.GetService(id).MayIgnorePreemption
+	return blockages.IsBlocked(id) && !compiled.GetService(id.Original()).MayIgnorePreemption
 }
 
 // mayPreempt takes a blocked start.
@@ -174,8 +200,7 @@ func (s *Scheduler) chooseAdmissions() {
 			return true
 		}
 		for _, id := range admitted {
-			if s.instances[id].backoffGeneration != 0 || s.instances[id].isProposed || s.IsLeftOut(id) ||
-				s.state.CheckStart(id).Reason != ledger.ReasonNone || !s.respectsReservations(id) {
+			if s.instances[id].backoffGeneration != 0 || s.instances[id].isProposed || s.checkStart(id).Reason != ledger.ReasonNone {
 				s.rollBack(start)
 				return false
 			}

@@ -186,7 +186,7 @@ func (s *Scheduler) expirePreparationTimers(now clock.Instant) {
 		if s.state.IsPreparing(id) {
 			s.observePreparation(now, id)
 			s.unparkMachine(s.plan.Instances[id].Machine)
-			s.needsPass, s.reservations.isOutdated = true, true
+			s.needsPass = true
 		}
 	}
 }

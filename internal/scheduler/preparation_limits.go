@@ -33,7 +33,7 @@ const (
 func (s *Scheduler) judgePreparationPower(id region.InstanceID, domain region.DomainID) powerVerdict {
 	service, hasPrecedence := s.plan.Instances[id].Service, s.hasPrecedence(id)
 	watts, budget, headroom := s.plan.Services[service].Prepare.Watts, s.state.GetBudget(domain), s.shares.getHeadroom(domain)
-	surplus := budget - s.state.GetIdleDraw(domain) - s.reservations.demands[domain]
+	surplus := budget - s.state.GetIdleDraw(domain) - s.demands[domain]
 	needed := watts + headroom/keptDivisor
 	switch {
 	case region.Milliwatts(s.shares.stuck[domain])+needed > headroom:

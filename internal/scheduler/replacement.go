@@ -48,8 +48,6 @@ type trackedReplacement struct {
 	retirementTime          clock.Instant // 0 unless it has failed attempts and is not needed
 	// mayConflict spares the search of FindConflict, which a large service would repeat for each replacement at each change.
 	mayConflict bool
-	// mayLackRoom means that it was placed after its hard dependencies or under another budget, and so may not fit beside its dependencies.
-	mayLackRoom bool
 }
 
 func (t trackedReplacement) isOverdue(now clock.Instant) bool {
@@ -92,9 +90,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	r.outdated.Set(uint(service))
 	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
 	tracked, wasTracked := r.tracked[id]
-	if exists != wasTracked || tracked.record.Phase.DrawsStartWatts() || record.Phase.IsOpen() != tracked.record.Phase.IsOpen() {
-		s.requestRebuild(now) // computeReplacementReserves has changed
-	}
+	s.observeReplacementAdmission(now, id)
 	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
 		s.unparkOriginals(id)
 	}
@@ -146,13 +142,6 @@ func (s *Scheduler) observeReplacements(now clock.Instant, changes *ledger.Chang
 	for _, service := range changes.Services {
 		if _, hasNeed := s.replacer.needs[service]; hasNeed || s.replacer.lostCounts[service] > 0 {
 			s.replacer.outdated.Set(uint(service))
-		}
-	}
-	if changes.BudgetChanged && !slices.Equal(listBudgets(s.state), s.budgets) {
-		for id, tracked := range s.replacer.tracked {
-			tracked.mayLackRoom = true
-			s.replacer.tracked[id] = tracked
-			s.replacer.outdated.Set(uint(s.plan.GetServiceID(id)))
 		}
 	}
 	if changes.TermStarted || changes.ModeChanged { // the commands of an earlier leader may have been lost in flight
@@ -214,12 +203,7 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 	}
 	current := replacementNeed{missingCount: s.countMissingInstances(now, serviceID), retryTime: r.needs[serviceID].retryTime, retryDelay: r.needs[serviceID].retryDelay}
 	var idle, failing, unneeded []region.InstanceID
-	isEligible := len(ids) > 0 && s.hasHardDependencies(serviceID)
 	for _, id := range ids {
-		if tracked := r.tracked[id]; isEligible {
-			tracked.mayLackRoom = true
-			r.tracked[id] = tracked
-		}
 		switch phase, cause := r.tracked[id].record.Phase, s.judgeReplacementLoss(now, id); {
 		case phase != region.PhaseIdle:
 			if cause == notLost && !s.plan.Instances[id.Original()].IsRemoved && !s.displacesOriginal(id) {
@@ -234,8 +218,6 @@ func (s *Scheduler) judgeNeed(now clock.Instant, serviceID region.ServiceID) {
 			unneeded = append(unneeded, id)
 		case cause == lostByFailure:
 			failing = append(failing, id)
-		case r.tracked[id].mayLackRoom && !isEligible, s.displacesDependency(serviceID):
-			unneeded = append(unneeded, id) // the next placement leaves room for what it now waits for
 		default:
 			idle = append(idle, id)
 		}
@@ -296,14 +278,14 @@ func (s *Scheduler) chooseReplacements(now clock.Instant) {
 
 func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	r := &s.replacer
-	switch rejection := s.state.CheckStart(id); rejection.Reason {
+	switch rejection := s.checkStart(id); rejection.Reason {
 	case ledger.ReasonNone:
 		r.trial.Charge(id)
 		r.commands.Grants = append(r.commands.Grants, id)
 	case ledger.ReasonGeneration:
 		s.retries.hasAwaitingReplacement = true
 	case ledger.ReasonNotAdmitted:
-		if s.limitsReplacements(id) {
+		if s.limitsReplacements(id) || s.awaitsAdmission(id) {
 			s.scheduleRecount(now, s.plan.GetServiceID(id))
 		} else {
 			r.commands.Retirements = append(r.commands.Retirements, id)

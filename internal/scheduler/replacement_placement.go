@@ -133,7 +133,7 @@ func (s *Scheduler) nameReplacement(now clock.Instant, original region.InstanceI
 func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) (region.MachineID, bool) {
 	r, service := &s.replacer, s.plan.GetService(original)
 	byDomain := round.spare[s.plan.Machines[s.plan.Instances[original].Machine].Pool]
-	for _, priority := range slices.Compact([]int{priorityCount - 1, service.EffectivePriority}) {
+	for _, priority := range []int{priorityCount, priorityCount - 1, service.EffectivePriority} {
 		for range byDomain {
 			domain := r.nextDomain % region.DomainID(len(byDomain))
 			r.nextDomain = domain + 1

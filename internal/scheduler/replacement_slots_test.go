@@ -73,8 +73,8 @@ func TestReplacementThatCannotFitReservesNoPower(t *testing.T) {
 	if !l.state.HasReplacement(web) {
 		t.Fatal("web has no replacement")
 	}
-	if surge := l.sumUnmetDemands(l.now)[0][l.plan.GetService(web.Original()).EffectivePriority].maxSurge; surge >= 800*region.Watt {
-		t.Errorf("the unmet demand has a surge of %v W, expected none for the replacement of web", surge)
+	if l.isAdmitted(web) {
+		t.Error("the replacement of web is admitted, although its start_watts cannot fit")
 	}
 }
 

@@ -203,10 +203,9 @@ func TestSearchForAnotherOrderCountsNoInstanceOfALostMachine(t *testing.T) {
 	l.reportInstance(0, region.PhaseRunning)
 	l.suspendMachines(0)
 	l.advanceTime(11 * time.Minute)
-	order := l.newReordering(func(region.InstanceID) bool { return false })
 	for name, expected := range map[string]bool{"db/1": true, "small/0": false} {
-		if actual := l.permitsReordered(order, regiontest.FindInstance(l.plan, name)); actual != expected {
-			t.Errorf("permitsReordered(%s) = %t, expected %t", name, actual, expected)
+		if actual := l.isAdmitted(regiontest.FindInstance(l.plan, name)); actual != expected {
+			t.Errorf("isAdmitted(%s) = %t, expected %t", name, actual, expected)
 		}
 	}
 }

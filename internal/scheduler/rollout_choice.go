@@ -24,7 +24,7 @@ func (s *trackedState) isLargeRegion() bool { return len(s.instances) > maxRollo
 func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task {
 	s := r.scheduler
 	r.lastUnconfirmedCount = 0
-	if s.isLargeRegion() || s.idleCount == 0 || s.reservations.isBinding() && s.reservations.isShort {
+	if s.isLargeRegion() || s.idleCount == 0 || s.hasShortage {
 		return byRules
 	}
 	_, r.lastUnconfirmedCount = s.countConfirmedInstances()

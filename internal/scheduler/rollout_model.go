@@ -14,7 +14,7 @@ import (
 // assumedBootDelay is when a rollout expects the machines that have not returned.
 const assumedBootDelay = 30 * time.Second
 
-// modelBuilder describes the unfinished instances for rollouts. It leaves out failures, preparations, replacements and reservations.
+// modelBuilder describes the unfinished instances for rollouts. It leaves out failures, preparations, replacements and the start order.
 type modelBuilder struct {
 	*Scheduler
 	now       clock.Instant

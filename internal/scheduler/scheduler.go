@@ -31,7 +31,7 @@ type Config struct {
 type Scheduler struct {
 	*trackedState
 	rankedStarts
-	reservationState
+	admissionState
 	durationSampler
 
 	softEdges    *softEdges
@@ -43,8 +43,7 @@ type Scheduler struct {
 
 	parking       parking
 	keptStarts    keptStarts
-	groups        []region.ServiceID // the services with start_together
-	outdatedGates bitset.BitSet      // by service; empty between entries
+	outdatedGates bitset.BitSet // by service; empty between entries
 
 	wave      wave
 	needsPass bool
@@ -55,10 +54,10 @@ type Scheduler struct {
 func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	compiled, tracked := state.Plan(), newTrackedState(state, config)
 	s := &Scheduler{
-		trackedState:     tracked,
-		rankedStarts:     rankedStarts{trackedState: tracked, machineOrder: machineOrder{trackedState: tracked, firstRank: unranked}},
-		reservationState: reservationState{trackedState: tracked, yield: newYield(state), budgets: listBudgets(state), rebuildTime: clock.Never},
-		durationSampler:  durationSampler{trackedState: tracked, samples: make([]durationSample, len(compiled.Services))},
+		trackedState:    tracked,
+		rankedStarts:    rankedStarts{trackedState: tracked, machineOrder: machineOrder{trackedState: tracked, firstRank: unranked}},
+		admissionState:  newAdmissionState(tracked),
+		durationSampler: durationSampler{trackedState: tracked, samples: make([]durationSample, len(compiled.Services))},
 
 		parking:    parking{hasParked: make([]bool, len(compiled.Machines)), machines: make([]parkedInstances, len(compiled.Machines))},
 		wave:       wave{trial: state.NewTrial(), overdueWaiters: map[region.DomainID]overdueWaiter{}},
@@ -70,8 +69,11 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	}
 	// These three visit every instance, and only read the state.
 	var builders sync.WaitGroup
-	builders.Go(func() { s.reservations = newReservations(state, s.yield) })
-	builders.Go(func() { s.bottleneck = findBottleneck(state) })
+	builders.Go(s.loadDemands)
+	builders.Go(func() {
+		s.planDemands = newPlanDemands(state)
+		s.bottleneck = s.planDemands.findBottleneck(state)
+	})
 	s.candidates = newCandidates(compiled)
 	builders.Wait()
 	s.softEdges = newSoftEdges(state, config.Speed)
@@ -90,8 +92,8 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 			s.observeInstance(now, id)
 		}
 	}
-	s.rebuildTime, s.yield.isNew = clock.Never, false // the sequence already rests on these records
 	s.observeAllReplacements(now)
+	s.updateAdmittedSet(now)
 	s.softEdges.updateTimers(now)
 	return s
 }
@@ -133,15 +135,15 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeEarlyExits(now, changes.EarlyExits)
 	s.observeGates(changes)
 	s.observeLosses(changes)
-	s.observeRecovery(now)
-	s.observeCompletion(now)
-	s.reservations.isOutdated = true
 	s.observeCapacity(now, changes)
 	if changes.GenerationRaised {
 		s.resumeAfterGeneration(now)
 	}
 	s.softEdges.observe(now, changes)
 	s.expireTimers(now)
+	if now.Add(-followerUpdateLag) >= s.updateTime {
+		s.updateAdmittedSet(now)
+	}
 	s.needsPass = true
 }
 
@@ -178,9 +180,6 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 	if isOpen && !s.services[service].isGateOpen {
 		s.ranker.observeOpenGate(service)
 		s.pacing.noteOpenGate()
-		if s.reservations.isBinding() && s.reservations.outlook.isServiceLate(service) {
-			s.rebuildTime = min(s.rebuildTime, s.nextRebuildTime) // its instances may be left out only for their gate
-		}
 	}
 	s.replacer.observeGate(service)
 	s.services[service].isGateOpen = isOpen
@@ -190,7 +189,6 @@ func (s *Scheduler) updateGate(service region.ServiceID) {
 func (s *Scheduler) expireTimers(now clock.Instant) {
 	s.expireSilence(now)
 	s.expireYield(now)
-	s.rebuildDueReservations(now)
 	s.expireOverdueTimers(now)
 	s.expirePreparationTimers(now)
 	s.expireBackoffs(now)
@@ -202,6 +200,9 @@ func (s *Scheduler) expireTimers(now clock.Instant) {
 // be called again before batch, or the first batch of a later term, has been observed.
 func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	s.expireTimers(now)
+	if now >= s.updateTime {
+		s.updateAdmittedSet(now)
+	}
 	s.decideReplacements(now)
 	defer func() { batch.Replacements = s.replacer.commands }()
 	postponesWave := s.endYieldPlacement(now)
@@ -216,7 +217,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 		batch.Generation = s.state.Generation() + 1
 		return
 	}
-	s.updateReordering()
+	s.updateStartOrder(now)
 	// A preemption is judged by the state before any further grant.
 	batch.Preemptions = s.listDuePreemptions(now)
 	if len(batch.Preemptions) == 0 && now >= s.getPassDeadline() {
@@ -229,7 +230,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
-		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.rebuildTime, s.getPreemptionDeadline(),
+		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.updateTime, s.getPreemptionDeadline(),
 		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.callerRounds.nextTime, s.preparer.getOverdueDeadline())
 }
 

@@ -38,7 +38,7 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 		service, tracked := s.plan.Instances[id].Service, &s.instances[id]
 		hasReadyInstance := s.state.ReadySet().CountReady(service) > 0
 		isAllowed := (hasReadyInstance || s.mayExceedShare(service)) && s.services[service].isGateOpen && !tracked.isProposed && tracked.backoffGeneration == 0 &&
-			!s.IsLeftOut(id) && s.state.CheckStart(id).Reason == ledger.ReasonNone && s.respectsReservations(id)
+			s.checkStart(id).Reason == ledger.ReasonNone
 		for needed := range s.shares.listClaims(id, startingCondition) {
 			isAllowed = isAllowed && (hasReadyInstance || !isNeeded.Test(uint(needed.resource)) || !s.shares.isExceeded(s.plan.Instances[id], needed, true))
 		}
@@ -57,9 +57,9 @@ type shareExceptions struct {
 
 // findNeededResources returns the resources that instances are expected to start in, booted or not. It
 // omits the services that have only overdue starts, and those behind them by hard edges.
-func (s *reservationState) findNeededResources() *bitset.BitSet {
+func (s *admissionState) findNeededResources() *bitset.BitSet {
 	isNeeded, isBehindHang := bitset.New(uint(len(s.shares.stuck))), make([]bool, len(s.services))
-	judge := newProspects(s.state)
+	expected := newExpectations(s.state)
 	for _, id := range s.plan.Order {
 		service := &s.plan.Services[id]
 		isBehindHang[id] = s.services[id].overdueCount > 0 && s.state.ReadySet().CountReady(id) == 0 ||
@@ -71,7 +71,7 @@ func (s *reservationState) findNeededResources() *bitset.BitSet {
 		for _, instance := range service.Instances {
 			// A dead machine must not count for ever against a service that is ready without it.
 			tracked := &s.instances[instance]
-			if tracked.getStage().isPending() && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) && judge.judgeInstance(instance) == startExpected {
+			if tracked.isPending() && (tracked.isConfirmed || !isReady) && !s.IsLeftOut(instance) && expected.isExpected(instance) {
 				for needed := range s.shares.listClaims(instance, startingCondition) {
 					isNeeded.Set(uint(needed.resource))
 				}

@@ -19,7 +19,7 @@ type Silence struct {
 	confirmed, lost bitset.BitSet // by machine
 	removed         bitset.BitSet // by machine
 
-	confirmedCount, lostCount, declaredCount int // without the removed machines
+	confirmedCount, declaredCount int // without the removed machines
 
 	// Times on the silence clock, which showed elapsed at updateTime.
 	elapsed    time.Duration
@@ -37,7 +37,7 @@ type silentMachine struct {
 func (c *Silence) FollowPlan(now clock.Instant, state *ledger.State, speed clock.Speed) {
 	c.advance(now)
 	compiled := state.Plan()
-	c.timeout, c.confirmedCount, c.lostCount, c.declaredCount = speed.ToClock(compiled.ReplaceAfter), 0, 0, 0
+	c.timeout, c.confirmedCount, c.declaredCount = speed.ToClock(compiled.ReplaceAfter), 0, 0
 	for id := range region.MachineID(len(compiled.Machines)) {
 		if int(id) == len(c.startTimes) {
 			c.startTimes = append(c.startTimes, c.elapsed)
@@ -49,7 +49,6 @@ func (c *Silence) FollowPlan(now clock.Instant, state *ledger.State, speed clock
 		c.removed.SetTo(uint(id), compiled.Machines[id].IsRemoved)
 		if !compiled.Machines[id].IsRemoved {
 			c.declaredCount++
-			c.lostCount += int(countChange(false, c.isLost(id)))
 			c.confirmedCount += int(countChange(false, c.confirmed.Test(uint(id))))
 		}
 		c.observeMachine(now, state, id)
@@ -65,9 +64,6 @@ func (c *Silence) Observe(now clock.Instant, state *ledger.State, changes *ledge
 
 func (c *Silence) isRunning() bool { return 2*c.confirmedCount > c.declaredCount }
 
-// getSilentCount returns the number of declared machines that are neither confirmed nor lost.
-func (c *Silence) getSilentCount() int { return c.declaredCount - c.confirmedCount - c.lostCount }
-
 func (c *Silence) advance(now clock.Instant) {
 	if c.isRunning() {
 		c.elapsed += max(0, now.Sub(c.updateTime))
@@ -76,13 +72,6 @@ func (c *Silence) advance(now clock.Instant) {
 }
 
 func (c *Silence) isLost(machine region.MachineID) bool { return c.lost.Test(uint(machine)) }
-
-func (c *Silence) setLost(id region.MachineID, isLost bool) {
-	if !c.removed.Test(uint(id)) {
-		c.lostCount += int(countChange(c.isLost(id), isLost))
-	}
-	c.lost.SetTo(uint(id), isLost)
-}
 
 // observeMachine catches up with the confirmation and the fence of a machine, and reports whether isLost has changed.
 func (c *Silence) observeMachine(now clock.Instant, state *ledger.State, id region.MachineID) bool {
@@ -97,7 +86,7 @@ func (c *Silence) observeMachine(now clock.Instant, state *ledger.State, id regi
 	if change < 0 {
 		c.startTimes[id], c.queue = c.elapsed, append(c.queue, silentMachine{id, c.elapsed})
 	}
-	c.setLost(id, !isConfirmed && (wasLost || record.IsFenced))
+	c.lost.SetTo(uint(id), !isConfirmed && (wasLost || record.IsFenced))
 	return c.isLost(id) != wasLost
 }
 
@@ -112,7 +101,7 @@ func (c *Silence) expire(now clock.Instant) (machines []region.MachineID) {
 		if c.elapsed-first.startTime < c.timeout {
 			break
 		}
-		c.setLost(first.machine, true)
+		c.lost.Set(uint(first.machine))
 		machines = append(machines, first.machine)
 	}
 	return machines

@@ -56,7 +56,7 @@ type progressSearch struct {
 	scheduler           *Scheduler
 	now                 clock.Instant
 	isVisited, isOnTime bitset.BitSet
-	prospects           *prospects // nil until it is needed
+	expectations        *expectations // nil until it is needed
 }
 
 // hasTimelyStart reports whether a service, or anything that it waits for, has a start that is not overdue.
@@ -96,12 +96,12 @@ func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 // hasEnoughStartable reports whether a service reaches min_ready without the instances that are not expected to start, or are blocked on their machines.
 func (p *progressSearch) hasEnoughStartable(id region.ServiceID) bool {
 	s := p.scheduler
-	if p.prospects == nil {
-		p.prospects = newProspects(s.state)
+	if p.expectations == nil {
+		p.expectations = newExpectations(s.state)
 	}
 	missingCount := s.state.GetMinReady(id) - s.state.ReadySet().CountReady(id) - len(s.replacer.needs[id].pending)
 	for _, instance := range s.plan.Services[id].Instances {
-		if tracked := &s.instances[instance]; missingCount > 0 && tracked.isIdle() && !tracked.isBlocked && p.prospects.judgeInstance(instance) == startExpected {
+		if tracked := &s.instances[instance]; missingCount > 0 && tracked.isIdle() && !tracked.isBlocked && p.expectations.isExpected(instance) {
 			missingCount--
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Scheduler) isSoleUser(service region.ServiceID, resource resourceID) bo
 	}
 	machine := &s.plan.Machines[int(resource)-len(users)]
 	isOtherUser := func(id region.InstanceID) bool {
-		return s.plan.Instances[id].Service != service && s.instances[id].getStage() != stageFinished
+		return s.plan.Instances[id].Service != service && !s.instances[id].isFinished()
 	}
 	return users[machine.Domain] == service || len(machine.Instances) <= maxScanLength && !slices.ContainsFunc(machine.Instances, isOtherUser)
 }

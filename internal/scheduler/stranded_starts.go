@@ -31,7 +31,7 @@ func (v *selection) isStranded(start *blockedStart) bool {
 
 // preemptForService makes room for one instance of a service, or for its quorum, unless one fits already.
 func (v *selection) preemptForService(service region.ServiceID) {
-	n := &need{needKey: needKey{service, sequenceScope}}
+	n := &need{needKey: needKey{service, memberScope}}
 	if v.state.CountMissingMembers(service) > 0 {
 		n.scope = minReadyScope
 	}

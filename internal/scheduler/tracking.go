@@ -16,8 +16,10 @@ type trackedState struct {
 
 	instances    []trackedInstance
 	services     []trackedService
+	groups       []region.ServiceID // the services with start_together
 	shares       *shares
 	bottleneck   bottleneck
+	planDemands  planDemands
 	overdueTimes overdueTimers
 	idleCount    int // instances on confirmed machines
 	warmingCount int // ready instances that are going to return power
@@ -53,15 +55,20 @@ func (c condition) isTimely() bool {
 	return c.phase == region.PhaseStarting && c.isConfirmed && !c.isOverdue && !c.isFailing
 }
 
+// isPending includes an instance on a silent machine: after a power cut the ledger still shows it running, and it will have to start again.
+func (c condition) isPending() bool { return !c.isConfirmed || c.phase == region.PhaseIdle }
+
+func (c condition) isFinished() bool { return !c.isPending() && c.phase != region.PhaseStarting }
+
 func (c condition) isIdle() bool { return c.phase == region.PhaseIdle && c.isConfirmed }
 
 // isUnfinished reports whether the instance is starting, or may get a grant without an operator or a boot.
 func (c condition) isUnfinished() bool {
-	return c.isConfirmed && c.getStage() != stageFinished && !c.isHeld
+	return c.isConfirmed && !c.isFinished() && !c.isHeld
 }
 
 // isActive reports whether the instance is ready, or is expected to become so.
-func (c condition) isActive() bool { return c.isTimely() || c.getStage() == stageFinished }
+func (c condition) isActive() bool { return c.isTimely() || c.isFinished() }
 
 type trackedInstance struct {
 	condition
@@ -69,12 +76,11 @@ type trackedInstance struct {
 	lossGeneration    region.Generation // in which it last stopped being ready
 	failures          uint16
 	loss              lossCause
-	prospect          prospect // by judgeRecord
-	wasOverdue        bool     // its last attempt failed after it had become overdue
-	isProposed        bool     // in the wave in flight
-	isAvailable       bool     // a candidate, or in the queue of retries
-	isQueued          bool     // in that queue, available or not
-	isUrgent          bool     // in its service's urgentRetries
+	wasOverdue        bool // its last attempt failed after it had become overdue
+	isProposed        bool // in the wave in flight
+	isAvailable       bool // a candidate, or in the queue of retries
+	isQueued          bool // in that queue, available or not
+	isUrgent          bool // in its service's urgentRetries
 	isParked          bool
 	isBlocked         bool // see judgeBlockage
 	awaitsGeneration  bool
@@ -124,15 +130,14 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	}
 	wasHeld := tracked.isHeld
 	s.refreshCondition(id)
-	s.observeOutlook(now, id, wasHeld)
-	s.reservations.refreshSilence(id)
+	if tracked.isHeld != wasHeld && len(s.tightDomains) > 0 { // the start order omits what waits for a stopped instance
+		s.requestUpdate(now, true)
+	}
+	s.observeAdmission(now, id)
 	s.refreshCandidate(id)
 	s.observePreparation(now, id)
 	s.refreshLoss(id)
 	s.replacer.blockages.observeMachine(s.plan.Instances[id].Machine, s.isStuck(id))
-	if s.yield.machines.Test(uint(s.plan.Instances[id].Machine)) {
-		s.yield.strandedSurges = nil
-	}
 	s.softEdges.observeInstance(now, id)
 }
 
@@ -178,7 +183,6 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 	s.instances[id].condition = current
 	s.countCondition(id, previous, -1)
 	s.countCondition(id, current, +1)
-	s.reservations.move(id, previous.getStage(), current.getStage())
 	service := s.plan.Instances[id].Service
 	s.softEdges.move(service, previous, current)
 	if change := countChange(previous.isIdle(), current.isIdle()); change != 0 {
@@ -214,7 +218,7 @@ func (s *trackedState) countCondition(id region.InstanceID, counted condition, s
 	if counted.isOverdue && counted.isConfirmed {
 		service.overdueCount += sign
 	}
-	if counted.getStage() == stageFinished {
+	if counted.isFinished() {
 		s.warmingCount += int(sign)
 	}
 	if counted.isTimely() {
@@ -231,7 +235,7 @@ func (s *Scheduler) refreshCandidate(id region.InstanceID) {
 		tracked.awaitsGeneration = true
 		s.retries.awaitingGeneration = append(s.retries.awaitingGeneration, id)
 	}
-	if reason != ledger.ReasonNone || tracked.isProposed || tracked.isParked || tracked.backoffGeneration != 0 || s.IsLeftOut(id) {
+	if reason != ledger.ReasonNone || tracked.isProposed || tracked.isParked || tracked.backoffGeneration != 0 || !s.isAdmitted(id) {
 		s.removeCandidate(id)
 		return
 	}

@@ -173,9 +173,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	switch {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)
-	case exceeded == noResource && s.reservations.isReordered() && !s.respectsReservations(id):
-		s.deferInstance(id) // an order may need a sibling on another machine first
-	case exceeded != noResource || !s.respectsReservations(id) || s.starvesNeighbor(id) || s.delaysOverdueWaiter(id):
+	case exceeded != noResource || s.starvesNeighbor(id) || s.delaysOverdueWaiter(id):
 		s.deferCell(id)
 	case rejection.Reason == ledger.ReasonNone && s.blocksDependencyRestart(id):
 		s.deferCell(id)

@@ -359,6 +359,8 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A command ran without its dependency after the slow end of its execve](agent-112-end-of-execve-outlasts-dependency.md)
 - [An agent's crash at the end of an execve used an attempt](agent-113-adopted-execve-uses-an-attempt.md)
 - [A reserve on a fenced machine ended that of another stopped instance](scheduler-114-reserve-on-fenced-machine-ends-another.md)
+- [A service was left out beside a group, although an order fit](scheduler-100-group-surge-leaves-out-service.md)
+- [An ended stop reserve returned and cancelled another](scheduler-115-ended-reserve-returns.md)
 - [A rollback did not end the stop that it required](plans-110-rollback-across-port-change-keeps-stop.md)
 - [A static pod without a host port lost its probe](connectors-110-static-pod-loses-its-probe.md)
 - [An entry of the base file lost the probe of its own pod](connectors-111-override-loses-its-probe.md)

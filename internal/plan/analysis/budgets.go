@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/manifest"
@@ -21,6 +23,7 @@ const (
 	KindStartTogether InfeasibilityKind = "start_together"
 	KindRunWatts      InfeasibilityKind = "run_watts"
 	KindNoInstances   InfeasibilityKind = "no_instances"
+	KindLeftOut       InfeasibilityKind = "left_out" // no proof: the scheduler finds no order
 )
 
 // Infeasibility is a proof that some admitted instance cannot start, in any order of starts.
@@ -45,6 +48,19 @@ type feasibilityChecker struct {
 // FindPlanInfeasibilities checks the plan of a running cluster. Its findings have no Location.
 func FindPlanInfeasibilities(compiled *plan.Plan) []Infeasibility {
 	return findInfeasibilities(nil, compiled)
+}
+
+// FindLeftOutServices takes the instances that the scheduler would start. declared may be nil.
+func FindLeftOutServices(declared *manifest.Manifest, compiled *plan.Plan, feasible *bitset.BitSet) []Infeasibility {
+	checker := feasibilityChecker{declared: declared, compiled: compiled, findings: []Infeasibility{}}
+	for _, id := range compiled.Order {
+		instances := compiled.Services[id].Instances
+		leftOut := slices.DeleteFunc(slices.Clone(instances), func(instance region.InstanceID) bool { return feasible.Test(uint(instance)) })
+		if len(leftOut) > 0 {
+			checker.reportService(KindLeftOut, id, "a cold start would leave out %d of its %d instances, since the scheduler finds no order that fits the budgets", len(leftOut), len(instances))
+		}
+	}
+	return checker.findings
 }
 
 func findInfeasibilities(declared *manifest.Manifest, compiled *plan.Plan) []Infeasibility {

@@ -6,9 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 // generateRegion returns a region of full size.
@@ -60,4 +65,37 @@ func BenchmarkWaveChoice(b *testing.B) {
 			b.ReportMetric(milliseconds[(len(milliseconds)-1)*percentile/100], fmt.Sprintf("p%d_ms", percentile))
 		}
 	})
+}
+
+// BenchmarkCapacityChange times the admitted set of a paused region in a shortage, while one budget rises and falls by 1%.
+func BenchmarkCapacityChange(b *testing.B) {
+	declared, _ := generateRegion(b, workload.ShortageProfile)
+	state := ledger.NewState(plan.Compile(declared))
+	var planner *scheduler.Scheduler
+	var now clock.Instant
+	applyBatch := func(batch ledger.Batch) {
+		now = now.Add(time.Second)
+		if changes := state.Apply(state.Index()+1, 1, &batch); planner != nil {
+			planner.Observe(now, changes)
+			planner.FillBatch(now, &ledger.Batch{})
+		}
+	}
+	applyBatch(ledger.Batch{TermStart: ledger.TermStartCold, Controls: []ledger.Control{{Action: ledger.ActionPause}}})
+	for machine := range region.MachineID(len(declared.Machines)) {
+		applyBatch(ledger.Batch{Registrations: []ledger.Registration{{Machine: machine, BootID: "boot", Nonce: 1}}})
+		applyBatch(ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: machine, HeardIndex: state.Index()}}})
+	}
+	planner = scheduler.New(now, state, scheduler.Config{Speed: 1, Policy: scheduler.PolicyCriticalPath})
+	leaf := declared.Machines[0].Domain
+	for name, budget := range map[string]ledger.Control{
+		"site": ledger.NewBudgetControl(0, state.GetBudget(0)), "leaf": ledger.NewBudgetControl(leaf, state.GetBudget(0)*98/100/320),
+	} {
+		b.Run(name, func(b *testing.B) {
+			applyBatch(ledger.Batch{Controls: []ledger.Control{budget}})
+			for step := budget.Budget / 100; b.Loop(); step = -step {
+				budget.Budget -= step
+				applyBatch(ledger.Batch{Controls: []ledger.Control{budget}})
+			}
+		})
+	}
 }

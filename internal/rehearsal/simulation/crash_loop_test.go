@@ -23,3 +23,9 @@ func TestDependentsOfARepairedCrashLoopKeepTheirOrder(t *testing.T) {
   - {name: cache, priority: 1, start_watts: 20, run_watts: 20, depends_on: [store], machines: [m2]}
   - {name: db, start_watts: 90, run_watts: 10, depends_on: [store], machines: [m1]}`}, "db/0", "cache/0")
 }
+
+// The 9 failures of db end before replace_after.
+func TestPassingCrashLoopKeepsItsPowerFromAHigherPriority(t *testing.T) {
+	expectReadyInstances(t, inputs{durations: "db,0,1,9", manifest: formatRack(100) + largeSurge + `
+  - {name: cache, priority: 0, start_watts: 20, run_watts: 20, machines: [m2]}`}, "db/0", "cache/0")
+}

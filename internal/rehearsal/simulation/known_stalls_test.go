@@ -68,11 +68,3 @@ func TestKnownStallOfAQuorumThatNeedsAnotherMember(t *testing.T) {
 	run, missing := runUntilReady(config, members, members[2])
 	run.skipKnownStall(t, missing)
 }
-
-// The 9 failures of db end before replace_after, so only the priority of cache decides.
-func TestKnownStallOfACrashLoopThatYieldsToAHigherPriority(t *testing.T) {
-	const durations = "db,0,1,9"
-	expectReadyInstances(t, inputs{manifest: databaseAndRival, durations: durations}, "db/0", "cache/0")
-	expectKnownStall(t, inputs{durations: durations, manifest: formatRack(100) + largeSurge + `
-  - {name: cache, priority: 0, start_watts: 20, run_watts: 20, machines: [m2]}`}, "db/0")
-}

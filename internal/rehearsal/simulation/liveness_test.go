@@ -146,11 +146,10 @@ func checkLiveness(seed uint64) livenessResult {
 		expected = append(expected, id)
 	}
 	reference, absent := runUntilReady(config, expected)
-	result.config, result.failure = config, reference.describeFailure(nil) // the inputs must not change before its measures have ended
+	result.config, result.failure = config, reference.describeFailure(absent) // the inputs must not change before its measures have ended
 	if result.failure != "" {
 		return result
 	}
-	expected = slices.DeleteFunc(expected, func(id region.InstanceID) bool { return slices.Contains(absent, id) })
 
 	config.Scenario.Faults = g.generateFaults(result.kind, min(reference.lastEventTime.Sub(0), 5*time.Minute)+10*time.Second)
 	if aimed := region.InstanceID(g.IntN(len(config.Plan.Instances))); result.kind != oneOrder && g.IntN(4) > 0 {
@@ -174,7 +173,7 @@ func checkLiveness(seed uint64) livenessResult {
 		config.Scenario.Faults = append(config.Scenario.Faults, g.generateBudgetRises(run.now.Sub(0))...)
 		run, missing = runUntilReady(config, expected, neededMembers...)
 	}
-	result.config, result.isComplete, result.duration = config, len(absent) == 0, run.lastEventTime.Sub(0)
+	result.config, result.isComplete, result.duration = config, true, run.lastEventTime.Sub(0)
 	result.preemptionCount, result.repeatCount = run.preemptionCount, run.repeatCount
 	result.failure = run.describeFailure(missing)
 	return result
@@ -203,8 +202,8 @@ func (r *livenessRun) describeInstances(instances []region.InstanceID) string {
 	return text.String()
 }
 
-// TestLiveness requires that every instance that becomes ready without faults also does so after passing
-// faults. With -artifacts it keeps the inputs of each failure for lumen simulate.
+// TestLiveness requires that every instance becomes ready without faults, and after passing ones.
+// With -artifacts it keeps the inputs of each failure for lumen simulate.
 func TestLiveness(t *testing.T) { searchLiveness(t, checkLiveness, *firstRegion, *regionCount) }
 
 // TestLivenessWithPreparations requires the same of a region that has gained preparations.
@@ -227,10 +226,13 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 }
 
 func TestRegionsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, firstNeededMemberRegion + 748_102_198} {
+	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, firstNeededMemberRegion + 748_102_198, firstNeededMemberRegion + 900_082} {
 		if result := checkLiveness(seed); result.failure != "" {
 			t.Errorf("region %d: %s", seed, result.failure)
 		}
+	}
+	if result := checkLivenessWithDeadMachine(31_001_806); result.failure != "" {
+		t.Errorf("a group waits for its member on a lost machine: %s", result.failure)
 	}
 }
 

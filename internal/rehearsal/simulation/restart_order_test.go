@@ -120,3 +120,17 @@ services:
   - {name: big, depends_on: [db], start_watts: 38, machines: [m1]}
   - {name: app, depends_on: [db], start_watts: 5, run_watts: 5, machines: [m2]}`})
 }
+
+// No order of whole services fits: lock has room for the surge of its quorum only while its third member does not run.
+func TestRegionStartsIfOnlyAQuorumAheadOfItsOtherMembersFits(t *testing.T) {
+	runToRecovery(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 120}]` + threeMachines + `services:
+  - {name: lock, priority: 0, start_together: true, start_watts: 50, run_watts: 20, machines: [m1, m2, m3]}
+  - {name: db, start_watts: 70, run_watts: 5, machines: [m1]}`})
+	runToRecovery(t, inputs{manifest: `
+domains: [{name: site, budget_watts: 141}]` + threeMachines + `services:
+  - {name: lock, start_together: all, start_watts: 40, run_watts: 20, machines: [m1, m2, m3]}
+  - {name: db, start_watts: 61, run_watts: 1, machines: [m1]}
+  - {name: api, priority: 1, start_watts: 20, run_watts: 20, depends_on: [lock], machines: [m1]}
+  - {name: queue, priority: 1, start_together: all, start_watts: 40, run_watts: 10, machines: [m1, m2, m3]}`})
+}

@@ -218,6 +218,11 @@ func (f *finalRegion) expectPriorityOrder(t *testing.T, summary supplySummary) {
 				surge = max(surge, f.computeSurge(region.ServiceID(other)))
 			}
 		}
+		for other, higher := range f.config.Plan.Services { // and the room for the restart of what runs
+			if f.readyCounts[other] > 0 && higher.EffectivePriority <= service.EffectivePriority {
+				surge = max(surge, f.computeSurge(region.ServiceID(other)))
+			}
+		}
 		if f.readyCounts[id] >= service.MinReady { // where all would fit, lower priorities start before the dark machines yield
 			surge = service.StartWatts + findLargestStart(f.config)
 		}

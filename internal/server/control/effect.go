@@ -115,6 +115,7 @@ func describeInstanceControl(state *ledger.State, command *ledger.Control) (effe
 		}
 		effect.Summary = fmt.Sprintf("holds %s of %s; ends the %d that run, %s, which frees %s W",
 			terminal.FormatQuantity(counts.total, "instance"), formatServices(state, counts.services), counts.open, order, counts.watts)
+		effect.addWarning(command.ReleasesPower, "instances that a budget leaves out may take their run_watts, so that they do not fit at lumen start")
 		var lost []region.ServiceID
 		isPartial := command.Target.Kind != target.Region && command.Target.Kind != target.Service
 		for _, id := range counts.services {

@@ -61,7 +61,7 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 	if !isKnown {
 		return command, fmt.Errorf("action %q is unknown", request.Action)
 	}
-	command = ledger.Control{Action: action, KeepsDependents: request.Only, IsForced: request.Force}
+	command = ledger.Control{Action: action, KeepsDependents: request.Only, IsForced: request.Force, ReleasesPower: request.Release}
 	if command.Target, err = target.ParseInLedger(state, request.Target, action.ListTargetKinds()...); err != nil {
 		return command, err
 	}

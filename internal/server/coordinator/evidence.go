@@ -16,7 +16,7 @@ const (
 	MaxFenceQueries = 32
 	// fenceQueryInterval is the time from an answer other than off to the next query of that target, before Speed.
 	fenceQueryInterval = time.Minute
-	// searchTimeout is how long lost machines keep their reservations after the first query, or the last answer of off.
+	// searchTimeout is how long lost machines keep their power after the first query, or the last answer of off.
 	searchTimeout = 30 * time.Second
 	// evidenceInterval spaces the reviews, which visit every machine, and gathers the readings into few entries.
 	evidenceInterval = time.Second

@@ -40,30 +40,15 @@ func CheckAdmissions(compiled *plan.Plan) client.Check {
 
 // CheckFeasibility fails if lumen check finds that no order can start every admitted instance, or if the scheduler finds no such order.
 func CheckFeasibility(compiled *plan.Plan) client.Check {
-	findings := column.Map(analysis.FindPlanInfeasibilities(compiled), func(found analysis.Infeasibility) string { return found.Message })
-	if len(findings) == 0 {
-		findings = listLeftOutServices(compiled)
+	infeasible := analysis.FindPlanInfeasibilities(compiled)
+	if len(infeasible) == 0 {
+		infeasible = analysis.FindLeftOutServices(nil, compiled, scheduler.FindFeasibleInstances(ledger.NewState(compiled)))
 	}
+	findings := column.Map(infeasible, func(found analysis.Infeasibility) string { return found.Message })
 	return rule{
 		"feasibility", "no budget or start limit rules out an instance", "some instances would not start",
 		"Use lumen budget set if the supply allows it. Otherwise change the manifest, and run lumen apply.",
 	}.buildCheck(findings)
-}
-
-func listLeftOutServices(compiled *plan.Plan) (findings []string) {
-	isFeasible := scheduler.FindFeasibleInstances(ledger.NewState(compiled))
-	for _, id := range compiled.Order {
-		service, count := &compiled.Services[id], 0
-		for _, instance := range service.Instances {
-			if !isFeasible.Test(uint(instance)) {
-				count++
-			}
-		}
-		if count > 0 {
-			findings = append(findings, fmt.Sprintf("a cold start would leave out %d of %d instances of %s", count, len(service.Instances), service.Name))
-		}
-	}
-	return findings
 }
 
 // CheckPlanRows fails well before removed rows make the ledger refuse a plan change.

@@ -1,12 +1,14 @@
 package inspect
 
 import (
+	"math"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/target"
+	"lumen.example/lumen.git/internal/scheduler"
 )
 
 // blockerKind says what keeps an instance from being ready. Later kinds are more serious.
@@ -160,8 +162,8 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 	if d.state.LacksCaller(id) {
 		return d.findCallerBlocker(id)
 	}
-	if d.capture.reservations.IsLeftOut(id) {
-		if domain, isTight := d.findTightDomain(placement.Machine); isTight {
+	if d.capture.admission.IsLeftOut(id) {
+		if domain, isTight := d.findTightDomain(placement.Machine, func(found scheduler.DomainAdmission) bool { return found.IsFull }); isTight {
 			return blockerKey{shortage, true, uint32(domain)}
 		}
 	}
@@ -194,7 +196,7 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 	case ledger.ReasonBudget:
 		return d.findPowerBlocker(rejection.Domain, d.plan.GetService(id).StartWatts)
 	}
-	if domain, isTight := d.findTightDomain(placement.Machine); isTight {
+	if domain, isTight := d.findTightDomain(placement.Machine, func(found scheduler.DomainAdmission) bool { return found.IsTight }); isTight {
 		return blockerKey{reservation, d.hasStopped(&d.region), uint32(domain)}
 	}
 	return blockerKey{nextWave, d.hasStopped(&d.region), 0}
@@ -255,18 +257,21 @@ func isCrowded(used, needed, capacity int64) bool {
 
 // getSufficientBudget returns the budget at which all instances of a domain can start in any order.
 func (d *Diagnosis) getSufficientBudget(domain region.DomainID) region.Milliwatts {
-	return d.state.GetIdleDraw(domain) + d.capture.reservations.Demands[domain]
+	return d.state.GetIdleDraw(domain) + d.capture.admission.Demands[domain]
 }
 
-// findTightDomain returns the domain above a machine that lacks the largest part of a sufficient budget.
-func (d *Diagnosis) findTightDomain(machine region.MachineID) (tightest region.DomainID, isTight bool) {
-	lowestRatio := 1.0
-	for _, domain := range d.getDomainPath(machine) {
-		if ratio := float64(d.state.GetBudget(domain)) / float64(d.getSufficientBudget(domain)); ratio < lowestRatio {
+// findTightDomain returns the domain above a machine that lacks the largest part of a sufficient budget. It prefers those that match.
+func (d *Diagnosis) findTightDomain(machine region.MachineID, matches func(scheduler.DomainAdmission) bool) (tightest region.DomainID, isTight bool) {
+	path := d.getDomainPath(machine)
+	hasMatch := slices.ContainsFunc(path, func(domain region.DomainID) bool { return matches(d.capture.admission.GetDomain(domain)) })
+	lowestRatio := math.Inf(1)
+	for _, domain := range path {
+		ratio := float64(d.state.GetBudget(domain)) / float64(d.getSufficientBudget(domain))
+		if ratio < lowestRatio && hasMatch == matches(d.capture.admission.GetDomain(domain)) {
 			tightest, lowestRatio = domain, ratio
 		}
 	}
-	return tightest, lowestRatio < 1
+	return tightest, hasMatch || lowestRatio < 1
 }
 
 // checkGroup returns why the missing members of a start_together group, which fit one by one, do not

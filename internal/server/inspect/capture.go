@@ -18,13 +18,13 @@ import (
 // Capture is a copy of all that a Diagnosis needs.
 type Capture struct {
 	times
-	now          tick
-	elapsed      time.Duration // since the recovery began, in scenario time
-	ledgerTime   time.Duration
-	ledger       *ledger.State
-	buffer       []ledger.Instance
-	reservations scheduler.Reservations
-	losses       scheduler.Losses
+	now        tick
+	elapsed    time.Duration // since the recovery began, in scenario time
+	ledgerTime time.Duration
+	ledger     *ledger.State
+	buffer     []ledger.Instance
+	admission  scheduler.Admission
+	losses     scheduler.Losses
 }
 
 // NewCapture allocates and touches the memory for instanceCount instances. Call it without the lock.
@@ -38,7 +38,7 @@ func NewCapture(instanceCount int) *Capture {
 // Fill copies a ledger whose present time is ledgerTime, with its scheduler and tracker.
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, tracker *ProgressTracker) {
 	c.now, c.elapsed = tracker.getTick(now), tracker.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
-	c.ledger, c.reservations = state.Clone(c.buffer), planner.CaptureReservations()
+	c.ledger, c.admission = state.Clone(c.buffer), planner.CaptureAdmission()
 	c.ledgerTime, c.losses = ledgerTime, planner.CaptureLosses(now)
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times

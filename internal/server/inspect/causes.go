@@ -156,9 +156,10 @@ func (d *Diagnosis) describeBudget(found *blocker, name string) (string, []clien
 func (d *Diagnosis) describeShortage(found *blocker, name string) (string, []client.Remedy) {
 	domain := region.DomainID(found.subject)
 	lostPower, suggestions := d.describeLostPower(domain)
-	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W%s",
-			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts(), lostPower),
-		append(suggestions, d.listBudgetSuggestions(domain, found.instance)...)
+	stoppedPower, releases := d.describeStoppedPower(domain)
+	return formatText("the budget of %s is too low: it is %v W, and all its instances need %v W, so %s is not admitted%s%s",
+			name, d.state.GetBudget(domain).Watts(), d.getSufficientBudget(domain).Watts(), d.plan.FormatInstance(found.instance), lostPower, stoppedPower),
+		slices.Concat(suggestions, releases, d.listBudgetSuggestions(domain, found.instance))
 }
 
 func (d *Diagnosis) describeStrandedPower(found *blocker, name string) (string, []client.Remedy) {

@@ -70,7 +70,7 @@ func (d *Diagnosis) describeLostPower(domain region.DomainID) (summary string, s
 		suggestions = []client.Remedy{newSuggestion(formatText("only after making sure that %s is off and cannot power on; it frees %v W", subject.Name, wattsByOutage[largest].Watts()),
 			subject.Name+" stays off", "stay-off", subject.Target)}
 	}
-	if reserve := d.capture.reservations.GetLateReserve(domain); reserve > 0 {
+	if reserve := d.capture.admission.GetDomain(domain).LateWatts; reserve > 0 {
 		summary += formatText("; %v W are kept for the min_ready of services that wait for lost machines, until an operator fences those", reserve.Watts())
 	}
 	return summary, suggestions

@@ -3,9 +3,7 @@ package inspect
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"lumen.example/lumen.git/client"
@@ -70,8 +68,7 @@ func (d *Diagnosis) listBudgetSuggestions(domain region.DomainID, delayed region
 	if needed <= d.state.GetBudget(domain) {
 		return nil
 	}
-	name, watts := d.plan.Domains[domain].Name, strconv.FormatFloat(math.Ceil(needed.Watts()), 'f', 0, 64)
-	return []client.Remedy{newSuggestion("only if the supply of "+name+" really carries that", "the supply allows it", "budget", "set", name, watts)}
+	return []client.Remedy{newBudgetSuggestion(d.plan.Domains[domain].Name, needed)}
 }
 
 func (d *Diagnosis) newFenceSuggestion(outage blockerKey) client.Remedy {

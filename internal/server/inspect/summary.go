@@ -204,7 +204,7 @@ func (d *Diagnosis) countInstance(id region.InstanceID, load *machineLoad, sums 
 			sum.Unready++
 		case d.state.IsPreparing(id):
 			sum.Waiting, sum.Preparing = sum.Waiting+1, sum.Preparing+1
-		case d.capture.reservations.IsLeftOut(id) && d.plan.GetService(id).Admission == plan.Admitted:
+		case d.capture.admission.IsLeftOut(id) && d.plan.GetService(id).Admission == plan.Admitted:
 			sum.LeftOut++
 		default:
 			sum.Waiting++

@@ -64,7 +64,8 @@ function showUnserved({ root_causes: rootCauses, stalls, left_out: leftOut }) {
       `${formatQuantity(roots.flatMap((root) => root.unserved).length, 'service')} unserved`, cause,
     ]),
     ...stalls.map((stall) => [stall.service, `${formatQuantity(stall.instance_count, 'instance')} stalled`, `${stall.first_instance}: ${stall.cause}`]),
-    ...leftOut.map((entry) => [entry.service, `${formatQuantity(entry.instance_count, 'instance')} left out`, `lack of power in domain ${entry.domain}`]),
+    ...leftOut.map((entry) => [entry.service, `${formatQuantity(entry.instance_count, 'instance')} left out`,
+      `lack of power in domain ${entry.domain}; lumen budget set ${entry.domain} WATTS raises its budget`]),
   ];
   findElement('unserved-section').hidden = !rows.length;
   showContent('unserved',

@@ -64,12 +64,6 @@ var gatedMutations = []mutation{
 		"ledger.TestOnlyACallerOfAReplaceableServiceAddsAnInstance",
 	},
 	{
-		explicitCase, "added_needs_power", "scheduler/callers.go",
-		"!room.fits(",
-		"false && !room.fits(",
-		"scheduler.TestUnplannedCallerTakesNoPowerOfADeclaredInstance",
-	},
-	{
 		explicitCase, "gated_is_never_lost", "manifest/gated.go",
 		"if p.Type == TypeGated {",
 		"if false {",

@@ -9,28 +9,10 @@ var mutations = []mutation{
 		"server/coordinator.TestDelayedHeartbeatAfterAPauseRenewsNoProof",
 	},
 	{
-		regression, "hold_ignores_other_order", "scheduler/group.go",
-		"s.reservations.trialMembers = s.wave.held[heldCount:]",
-		"",
-		"scheduler.TestGroupHoldsNothingThatAnotherOrderRefuses",
-	},
-	{
-		regression, "blocked_start_survives_outage", "scheduler/reordering_choice.go",
-		"found = s.newReorderingWithSilentStarts(maySurvive)",
-		"",
-		"rehearsal/simulation.TestDependencyWaitsForABlockedStartThatMayHaveSurvivedAnOutage",
-	},
-	{
 		regression, "sibling_keeps_share", "scheduler/stranded_starts.go",
 		"v.findExceededShare(id) == noResource",
 		"true",
 		"rehearsal/simulation.TestBlockedStartIsPreemptedForItsSibling",
-	},
-	{
-		regression, "whole_group_ignores_reservations", "scheduler/group.go",
-		"fits(id) && s.respectsReservations(id)",
-		"fits(id)",
-		"scheduler.TestWholeGroupBeginsOnlyIfTheReservationsPermitAllMembers",
 	},
 	{
 		explicitCase, "slow_member_is_victim", "scheduler/trials.go",
@@ -352,8 +334,8 @@ var mutations = []mutation{
 	},
 	{
 		regression, "hold_above_machine_limits", "scheduler/group.go",
-		"return admittedCount < service.MinReady",
-		"return admittedCount < 0",
+		"service.Instances, nil)) < service.MinReady",
+		"service.Instances, nil)) < 0",
 		"scheduler.TestGroupAboveMachineLimitsHoldsNoCapacity",
 	},
 	{
@@ -369,40 +351,10 @@ var mutations = []mutation{
 		"rehearsal/simulation.TestStartBehindALostDependencyYieldsToAnotherService",
 	},
 	{
-		regression, "obstructing_start", "scheduler/reordering_choice.go",
-		" || s.markObstructingStarts(o)",
-		"",
-		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
-	},
-	{
-		regression, "order_beside_survivor", "scheduler/reordering_choice.go",
-		"r.survivorOrder = found",
-		"r.survivorOrder = nil",
-		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
-	},
-	{
-		regression, "obstructing_silent_start", "scheduler/reordering_choice.go",
-		"len(found.silentStarts) > 0 &&",
-		"false &&",
-		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
-	},
-	{
-		regression, "reservation_of_locked_out_instance", "scheduler/reordering_choice.go",
-		"return o.lockedOut != 0",
-		"return false",
-		"rehearsal/simulation.TestInstanceThatFitsInNoOrderKeepsNoReservation",
-	},
-	{
 		regression, "campaigns_behind_witnesses", "consensus/election.go",
 		" && c.now >= c.election.backoffEnd",
 		"",
 		"consensus.TestOnlyNodeWithTheWholeLogIsElectedAlthoughItIsSlow",
-	},
-	{
-		regression, "surge_of_waiting_member", "scheduler/reordering.go",
-		"missingCount > 0 && present != 0",
-		"false",
-		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
 	},
 	{
 		regression, "proof_outlasts_cold_start", "feed/subscription.go",
@@ -431,18 +383,6 @@ var mutations = []mutation{
 		"slices.Contains(c.assignment.Held, grant.Instance), ",
 		"",
 		"agent.TestGrantOfAHeldInstanceIsReturned",
-	},
-	{
-		regression, "survivors_of_silent_service", "scheduler/reordering_choice.go",
-		"(!fitsSequence || ",
-		"(",
-		"rehearsal/simulation.TestLostInstancesRestartBesideLaterOnes",
-	},
-	{
-		regression, "heuristic_order_only", "scheduler/sequence.go",
-		"if best.losses != [priorityCount]loss{} || best.countSplitGroups() > 0 {",
-		"if false {",
-		"rehearsal/simulation.TestRegionWithOneOrderOfServicesStartsWhole",
 	},
 	{
 		explicitCase, "min_ready_outlasts_recovery", "ledger/batch.go",

@@ -97,24 +97,6 @@ var powerMutations = []mutation{
 		"",
 		"rehearsal/simulation.TestLiveRacksStartBesideADarkOneUnderALoweredBudget",
 	},
-	{
-		explicitCase, "late_reserve_after_automatic_fence", "scheduler/late_reserves.go",
-		"(!record.IsFenced || record.MayBeLate)",
-		"!record.IsFenced",
-		"rehearsal/simulation.TestMinReadyOfALateMachineYieldsOnlyToMinReady",
-	},
-	{
-		explicitCase, "priority_beside_silent_charges", "scheduler/priority_guard.go",
-		"isSequenceCut && higher > 0",
-		"isSequenceCut && higher < 0",
-		"rehearsal/simulation.TestPrioritiesHoldAmongLiveMachinesWithoutEvidence",
-	},
-	{
-		explicitCase, "leftovers_wait_for_yield", "scheduler/priority_guard.go",
-		"refusedPriority && d.guard.unconfirmedCount > 0",
-		"refusedPriority && d.guard.unconfirmedCount < 0",
-		"rehearsal/simulation.TestLeftoverPowerWaitsForWhatADarkMachineYields",
-	},
 }
 
 func init() { mutations = append(mutations, powerMutations...) }

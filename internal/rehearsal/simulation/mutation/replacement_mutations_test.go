@@ -14,18 +14,6 @@ var replacementMutations = []mutation{
 		"rehearsal/simulation.TestSlotIsVacatedForAServiceThatWaitsOnlyForASoftDependency",
 	},
 	{
-		regression, "reservation_of_displaced_original", "scheduler/sequence_builder.go",
-		"|| mustNotRunTwice)",
-		"|| mustNotRunTwice && false)",
-		"rehearsal/simulation.TestOriginalThatWaitsForItsReplacementIsReservedLast",
-	},
-	{
-		regression, "order_counts_dead_instance", "scheduler/reordering.go",
-		" && !s.isAbandoned(id)",
-		"",
-		"scheduler.TestSearchForAnotherOrderCountsNoInstanceOfALostMachine",
-	},
-	{
 		regression, "host_with_hung_start", "scheduler/replacement.go",
 		":= s.isHostBlocked(",
 		":= false && s.isHostBlocked(",
@@ -68,46 +56,10 @@ var replacementMutations = []mutation{
 		"rehearsal/simulation.TestSlotIsVacatedByAReplacementThatWaitsOnItsHost",
 	},
 	{
-		regression, "late_despite_replacement", "scheduler/yield.go",
-		"replacementCount -= countWaitingReplacements(state, id)",
-		"",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
 		regression, "vacate_for_first_original_only", "scheduler/replacement_placement.go",
 		"!s.vacateSlot(now, round, original)",
 		"!s.vacateSlot(now, round, original) && false",
 		"rehearsal/simulation.TestSlotIsVacatedForAnyLostInstance",
-	},
-	{
-		regression, "placement_after_yield", "scheduler/yield.go",
-		"y.isNew = true",
-		"y.isNew = false",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
-		regression, "surge_displaces_higher_priority", "scheduler/replacement_power.go",
-		"firstPriority = service.EffectivePriority",
-		"firstPriority = 0",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
-		regression, "replacement_displaces_dependency", "scheduler/sequence_builder.go",
-		"return b.isShort && !edge.Soft",
-		"return false && !edge.Soft",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
-		regression, "replacement_before_yield", "scheduler/replacement_power.go",
-		"if s.isPriorityGuarded(service) &&",
-		"if false &&",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
-	},
-	{
-		regression, "surge_beside_waiting_replacement", "scheduler/sequence_builder.go",
-		"-b.borrowable[domain]",
-		"",
-		"rehearsal/simulation.TestReplacementTakesNoPowerThatADeclaredInstanceCouldUse",
 	},
 	{
 		regression, "blocked_original", "scheduler/loss.go",
@@ -120,12 +72,6 @@ var replacementMutations = []mutation{
 		" || s.tryLeaveHost(now, id)",
 		"",
 		"rehearsal/simulation.TestReplacementLeavesAHostWhoseDiskWaitsForALostService",
-	},
-	{
-		regression, "reservation_of_replaced_crash_loop", "scheduler/sequence_builder.go",
-		"record.IsFailing() || ",
-		"",
-		"rehearsal/simulation.TestReplacedInstanceThatKeepsFailingIsReservedLast",
 	},
 	{
 		replacementPromise, "declared_port", "ledger/replacement_commands.go",

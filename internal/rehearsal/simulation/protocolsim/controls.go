@@ -57,7 +57,10 @@ func (s *simulation) pauseRegion(_ *host, duration time.Duration) {
 
 func (s *simulation) stopInstances(near *host, duration time.Duration) {
 	stopped := s.drawControlTarget(near)
-	s.queueControl(ledger.Control{Action: ledger.ActionStop, Target: stopped, IsForced: s.random.drawChance(0.2), KeepsDependents: s.random.drawChance(0.2)})
+	s.queueControl(ledger.Control{
+		Action: ledger.ActionStop, Target: stopped, IsForced: s.random.drawChance(0.2), KeepsDependents: s.random.drawChance(0.2),
+		ReleasesPower: s.invariants.getLatestEntry().index%3 == 0,
+	})
 	s.scheduleFaultStep(duration, func() { s.queueControl(ledger.Control{Action: ledger.ActionStart, Target: stopped}) })
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
-	"lumen.example/lumen.git/internal/testsupport"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -17,6 +17,14 @@ func (l *testLeader) stopRunningService(name string) {
 	l.controlService(ledger.ActionStop, name)
 	l.reportInstance(regiontest.FindInstance(l.plan, name+"/0"), region.PhaseExitedAfterReady)
 }
+
+func (l *testLeader) releaseService(name string) {
+	service, _ := l.plan.FindService(name)
+	l.applyBatch(ledger.Batch{Controls: []ledger.Control{{Action: ledger.ActionStop, Target: target.Target{Kind: target.Service, ID: uint32(service)}, ReleasesPower: true}}})
+}
+
+// restartLeader builds the scheduler from a snapshot, as after a restart of all nodes.
+func (l *testLeader) restartLeader() { l.Scheduler = New(l.now, l.state.Clone(nil), l.config) }
 
 // finishSoleStarts requires that the services with names start one after another.
 func (l *testLeader) finishSoleStarts(names ...string) {
@@ -63,17 +71,12 @@ func TestRunningInstanceKeepsItsRunWattsThroughAStop(t *testing.T) {
 	l.activatePlan(hundredWatts+services+"\n  - {name: extra, start_watts: 75, run_watts: 75, machines: [m3]}", ledger.PlanActivation{})
 	l.expectReplacements() // for its check of a snapshot
 	l.expectStarting(startCounts{})
+	l.applyControl(ledger.ActionPause, target.Region, 0)
+	l.releaseService("cache")
+	l.exitInstances("cache/0")
 	l.controlService(ledger.ActionStart, "db")
-	l.expectStarting(startCounts{})
-	l.stopRunningService("cache")
+	l.applyControl(ledger.ActionResume, target.Region, 0)
 	l.expectStarting(startCounts{"db": 1})
-	if l.state.HadPowerAtStop(regiontest.FindInstance(l.plan, "db/0")) {
-		t.Error("HadPowerAtStop(db/0) = true after its next grant")
-	}
-	l.bootMachine(1)
-	if l.state.HadPowerAtStop(regiontest.FindInstance(l.plan, "cache/0")) {
-		t.Error("HadPowerAtStop(cache/0) = true after a reboot")
-	}
 }
 
 func TestStopGivesNoRunWattsToAnInstanceThatHadNone(t *testing.T) {
@@ -89,15 +92,45 @@ func TestStopGivesNoRunWattsToAnInstanceThatHadNone(t *testing.T) {
 	}
 }
 
-// CT4 is expected to fail where SC2 gives the same watts to a higher priority.
-func TestKnownHigherPriorityTakesTheRunWattsOfAStoppedInstance(t *testing.T) {
+func TestHigherPriorityTakesTheRunWattsOfAStoppedInstanceOnlyAfterARelease(t *testing.T) {
 	const services = "services:\n  - {name: batch, priority: 4, start_watts: 60, run_watts: 60, machines: [m1]}"
 	l := newTestLeader(t, PolicyDefault, hundredWatts+services)
 	l.finishSoleStarts("batch")
 	l.activatePlan(hundredWatts+services+"\n  - {name: auth, priority: 0, start_watts: 60, run_watts: 60, machines: [m2]}", ledger.PlanActivation{})
 	l.stopRunningService("batch")
 	l.advanceTime(maxBackoff)
-	testsupport.ExpectKnownIssue(t, l.state.GetInstance(regiontest.FindInstance(l.plan, "auth/0")).Phase.IsOpen(), "auth has the run_watts of batch")
+	l.restartLeader()
+	l.expectStarting(startCounts{})
+	l.releaseService("batch")
+	l.restartLeader()
+	l.finishSoleStarts("auth")
+	l.controlService(ledger.ActionStart, "batch")
+	l.expectStarting(startCounts{})
+}
+
+// batch-1 has taken the watts of api, whose machine was lost. The return of that machine must not pass those of web to batch-2.
+func TestReturnOfALostMachineLeavesAnotherStoppedInstanceItsRunWatts(t *testing.T) {
+	const services = `services:
+  - {name: api, start_watts: 50, run_watts: 50, machines: [m2]}
+  - {name: web, start_watts: 40, run_watts: 40, machines: [m3]}`
+	l := newTestLeader(t, PolicyDefault, hundredWatts+services)
+	l.expectStarting(startCounts{"api": 1, "web": 1})
+	l.reportStarts("api", region.PhaseRunning)
+	l.reportStarts("web", region.PhaseRunning)
+	l.activatePlan(hundredWatts+services+`
+  - {name: batch-1, priority: 1, start_watts: 50, run_watts: 50, machines: [m1]}
+  - {name: batch-2, start_watts: 40, run_watts: 40, machines: [m1]}`, ledger.PlanActivation{})
+	l.stopRunningService("api")
+	l.suspendMachines(1)
+	l.advanceTime(l.plan.ReplaceAfter)
+	l.finishSoleStarts("batch-1")
+	l.stopRunningService("web")
+	l.applyBatch(ledger.Batch{Confirmations: []ledger.Confirmation{{Machine: 1, HeardIndex: l.state.Index()}}})
+	l.expectStarting(startCounts{})
+	l.restartLeader()
+	l.expectStarting(startCounts{})
+	l.controlService(ledger.ActionStart, "web")
+	l.expectStarting(startCounts{"web": 1})
 }
 
 // CT4

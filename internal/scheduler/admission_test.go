@@ -27,13 +27,15 @@ func TestStoppedInstanceKeepsNoSurgeUntilItIsStarted(t *testing.T) {
 	l.expectStarting(startCounts{"batch": 1})
 }
 
-// A large region spaces its rebuilds by seconds, and auth must not use that time to take the room of batch.
-func TestNoPassPrecedesTheRebuildAfterAHoldEnds(t *testing.T) {
+// A large region spaces its updates, and auth must not use that time to take the room of batch.
+func TestNoPassPrecedesTheUpdateAfterAHoldEnds(t *testing.T) {
 	l := newTestLeader(t, PolicyDefault, hundredWatts+`services:
   - {name: batch, start_watts: 90, run_watts: 5, machines: [m1]}
   - {name: auth, start_watts: 30, run_watts: 20, machines: [m2]}`)
 	l.controlService(ledger.ActionStop, "batch")
-	l.nextRebuildTime = l.now.Add(5 * time.Second)
+	l.updateAdmittedSet(l.now)
+	l.updateStartOrder(l.now)
+	l.nextUpdateTime = l.now.Add(5 * time.Second)
 	l.controlService(ledger.ActionStart, "batch")
 	l.expectStarting(startCounts{})
 	l.expectStarting(startCounts{"batch": 1})
