@@ -142,6 +142,20 @@ func TestRemovedMachineKeepsItsIdleWattsWhileItIsOn(t *testing.T) {
 	l.expectDraw(0, 500)
 }
 
+// P3
+func TestDecommissionedMachineIsNotFencedOnceItIsDeclaredAgain(t *testing.T) {
+	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
+	l := newRunningLedger(t, body)
+	l.applyWithReuse(formatMachines(1))
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
+	l.applyBatch(Batch{PowerEvidence: PowerEvidence{Decommissioned: []region.MachineID{m2}}})
+	l.applyWithReuse(body)
+	l.expectDraw(0, 500)
+	if l.GetMachine(m2).IsFenced {
+		t.Error("m2 is fenced, although it has only been silent")
+	}
+}
+
 func TestRenamedMachineIsChargedOnce(t *testing.T) {
 	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
 	l := newRunningLedger(t, body)

@@ -54,6 +54,17 @@ func (s *State) AwaitsDecommissioning(id region.MachineID) bool {
 	return s.HasRules(Version4) && declared.IsRemoved && declared.IdleWatts > 0 && !machine.Status.IsConfirmed() && !machine.StaysOff && s.IsMachineIdle(id)
 }
 
+// endDecommissioning unfences the machines that next declares again. Their fence may rest on silence alone, which permits
+// no replacement under replace: after_fence (P3).
+func (s *State) endDecommissioning(next *plan.Plan) {
+	for id := range region.MachineID(len(s.machines)) {
+		if s.HasRules(Version4) && s.machines[id].StaysOff && s.plan.Machines[id].IsRemoved && !next.Machines[id].IsRemoved {
+			s.setStaysOff(id, false)
+			s.setFenced(id, false)
+		}
+	}
+}
+
 // applyOffReadings records one event for all, so that a dark hall does not displace the operators' events.
 func (s *State) applyOffReadings(readings []OffReading) {
 	var names []string
