@@ -14,7 +14,7 @@ const maxLoopInterval = 2 * feed.HeartbeatInterval
 // has checked its instances again. Any of them may have died meanwhile.
 type pauseWatch struct {
 	lastPass   clock.Instant   // 0 before the first
-	isOutdated bool            // no recheck has begun since the pause
+	isOutdated bool            // no full recheck has begun since the pause
 	checked    <-chan struct{} // of the recheck in progress, or nil
 }
 
@@ -27,12 +27,17 @@ func (w *pauseWatch) checkForPause(now clock.Instant, core *Core, runner supervi
 		core.mayAwaitSuspension = true
 	}
 	w.lastPass = now
-	if w.isOutdated && core.hasAdopted && (!core.IsConfirmed() || core.mayAwaitSuspension) {
+	switch {
+	case !w.isOutdated || !core.hasAdopted:
+	case !core.IsConfirmed():
 		w.isOutdated, w.checked = false, runner.Recheck()
+	case core.mayAwaitSuspension && w.checked == nil:
+		w.checked = runner.RecheckConfirmed()
 	}
 	select {
 	case <-w.checked:
-		w.checked = nil
+		w.checked, core.mayAwaitSuspension = nil, false
+		core.subscription.MarkDirty()
 	default:
 	}
 	core.SetUnchecked(w.isOutdated || w.checked != nil)
@@ -43,7 +48,7 @@ func (c *Core) SetUnchecked(isUnchecked bool) {
 	if c.isUnchecked && !isUnchecked {
 		c.subscription.MarkDirty()
 	}
-	c.isUnchecked, c.mayAwaitSuspension = isUnchecked, c.mayAwaitSuspension && isUnchecked
+	c.isUnchecked = isUnchecked
 }
 
 // withholdsHeartbeats reports whether a heartbeat could cancel a suspension that waits for a stalled leader or for a transfer.

@@ -13,7 +13,7 @@ type recheckRunner struct {
 	checked chan struct{}
 }
 
-func (r recheckRunner) Recheck() <-chan struct{} { return r.checked }
+func (r recheckRunner) RecheckConfirmed() <-chan struct{} { return r.checked }
 
 // G7. The machine is still confirmed, as when the leader has stalled.
 func TestHeartbeatAfterALongPauseAwaitsTheRecheck(t *testing.T) {

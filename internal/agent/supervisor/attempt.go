@@ -50,13 +50,14 @@ type attempt struct {
 	notified            latch // one of its processes sent READY=1
 	stopRequested       latch // by a stop order, or a newer grant
 	preemptionRequested latch
-	finished            latch      // its goroutine has returned
-	stopAnnounced       latch      // one of its processes sent STOPPING=1
-	succeeded           latch      // its wrapper has reported exit status 0
-	withdrawn           latch      // it has reported that it is not ready, and never will be
-	rechecks            chan latch // see awaitRecheck
-	launchCanceled      latch      // by a stop order or a preemption, also if canStop is false
+	finished            latch        // its goroutine has returned
+	stopAnnounced       latch        // one of its processes sent STOPPING=1
+	succeeded           latch        // its wrapper has reported exit status 0
+	withdrawn           latch        // it has reported that it is not ready, and never will be
+	rechecks            chan recheck // see awaitRecheck
+	launchCanceled      latch        // by a stop order or a preemption, also if canStop is false
 	isLaunching         atomic.Bool
+	passedAt            atomic.Int64 // the clock.Instant at which the latest successful probe began, or 0
 	isShuttingDown      atomic.Bool
 	notification        atomic.Pointer[notifyState]
 	notificationChanged chan struct{}
@@ -108,7 +109,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		stopAnnounced:       newLatch(),
 		succeeded:           newLatch(),
 		withdrawn:           newLatch(),
-		rechecks:            make(chan latch),
+		rechecks:            make(chan recheck),
 		notificationChanged: make(chan struct{}, 1),
 		auxiliary:           &auxiliarySlot{occupied: make(chan struct{}, 1)},
 		notified:            newLatch(),
@@ -254,15 +255,19 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			a.logger.Warn("killing an instance that still runs after STOPPING=1", "stop_timeout", a.spec.StopTimeout)
 			a.record.KillAt = clock.Now()
 			return true
-		case checked := <-a.rechecks:
+		case request := <-a.rechecks:
 			if !a.isExternal() && !a.tree.isMainAlive() {
 				return false
 			}
 			if a.record.Phase == region.PhaseStarting || stopAnnounced == nil || !a.canProbe(a.record) {
-				checked.set()
+				request.checked.set()
 				continue
 			}
-			a.pendingRechecks = append(a.pendingRechecks, checked)
+			if request.isConfirmed && a.deferSlowRecheck() {
+				request.checked.set()
+			} else {
+				a.pendingRechecks = append(a.pendingRechecks, request.checked)
+			}
 			restartProbes()
 		case v := <-probes.verdicts:
 			if !a.isExternal() && !a.tree.isMainAlive() { // an orphan may have answered the probe

@@ -114,11 +114,11 @@ func (a *attempt) observe(ctx context.Context) {
 		}
 		select {
 		case <-time.After(computeProbeDelay(*settings, err)):
-		case checked := <-a.rechecks:
+		case request := <-a.rechecks:
 			if a.probeAgain(ctx, a.record) != nil {
 				report(region.PhaseUnobserved)
 			}
-			checked.set()
+			request.checked.set()
 		case <-ctx.Done():
 			return
 		}

@@ -45,8 +45,8 @@ func (a *attempt) awaitExec(ctx context.Context) (canProbe, mustStop bool) {
 		case <-a.getPreemptionRequest():
 			a.acceptPreemption()
 			return false, true
-		case checked := <-a.rechecks:
-			checked.set()
+		case request := <-a.rechecks:
+			request.checked.set()
 		case <-main.exited:
 		case <-time.After(execPollInterval):
 		}

@@ -125,6 +125,9 @@ func (a *attempt) pollReadiness(ctx context.Context, initial record, timeoutAt c
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil {
+			a.passedAt.Store(int64(probedAt))
+		}
 		isRepeatedSuccess := hasSucceeded && err == nil
 		if hasSucceeded = err == nil; !isRepeatedSuccess {
 			a.updateDiagnosis(func(diagnosis *Diagnosis) { diagnosis.ProbeFailure = err })

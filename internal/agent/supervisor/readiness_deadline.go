@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -41,6 +42,19 @@ func (a *attempt) noteInterruptedProbe() {
 		a.record.UnreadyAt = clock.Now().Add(computeFailureDuration(settings, settings.FailureThreshold-1))
 		a.isDeadlineTentative = true
 	}
+}
+
+// deferSlowRecheck reports whether the deadline can replace a recheck that would cut a probe short, and then starts it.
+func (a *attempt) deferSlowRecheck() bool {
+	source := a.getProbeSource()
+	settings, passedAt := source.spec.Probe, clock.Instant(source.passedAt.Load())
+	deadline := passedAt.Add(time.Duration(settings.FailureThreshold) * (settings.Interval + settings.Timeout))
+	if settings.Timeout <= recheckTimeout || passedAt == 0 || !a.mayBeListed() || deadline < clock.Now().Add(recheckTimeout) {
+		return false
+	}
+	a.record.UnreadyAt, a.isDeadlineTentative = min(cmp.Or(a.record.UnreadyAt, deadline), deadline), false
+	a.saveRecord()
+	return true
 }
 
 // startReadinessTimer returns nil if no deadline applies.

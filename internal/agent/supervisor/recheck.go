@@ -14,16 +14,27 @@ import (
 // recheckTimeout bounds the time for which one slow probe keeps its whole machine suspended.
 const recheckTimeout = 3 * time.Second
 
+// A recheck asks an attempt to check its instance, and then to set checked.
+type recheck struct {
+	checked     latch
+	isConfirmed bool // as in Runner.RecheckConfirmed
+}
+
 // Recheck implements Runner.
-func (s *Supervisor) Recheck() <-chan struct{} {
+func (s *Supervisor) Recheck() <-chan struct{} { return s.startRechecks(false) }
+
+// RecheckConfirmed implements Runner.
+func (s *Supervisor) RecheckConfirmed() <-chan struct{} { return s.startRechecks(true) }
+
+func (s *Supervisor) startRechecks(isConfirmed bool) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var checks sync.WaitGroup
 	for _, a := range s.attempts {
-		checks.Go(a.awaitRecheck)
+		checks.Go(func() { a.awaitRecheck(isConfirmed) })
 	}
 	for _, observation := range s.observations {
-		checks.Go(observation.attempt.awaitRecheck)
+		checks.Go(func() { observation.attempt.awaitRecheck(isConfirmed) })
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(s.getSpecs())), func(spec Spec) bool { return spec.isExternal() }) {
 		checks.Go(func() { // the proof of saveIdleExternals must precede the first grant
@@ -48,14 +59,17 @@ func (EmulationInspector) Recheck() <-chan struct{} {
 	return checked.done
 }
 
+// RecheckConfirmed implements Runner.
+func (e EmulationInspector) RecheckConfirmed() <-chan struct{} { return e.Recheck() }
+
 // awaitRecheck returns once the attempt has checked its instance, or has reported that it is not ready.
-func (a *attempt) awaitRecheck() {
+func (a *attempt) awaitRecheck(isConfirmed bool) {
 	if a.isLaunching.Load() {
 		return
 	}
 	checked := newLatch()
 	select {
-	case a.rechecks <- checked:
+	case a.rechecks <- recheck{checked, isConfirmed}:
 	case <-a.withdrawn.done:
 	}
 	select {

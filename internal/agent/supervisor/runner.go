@@ -89,6 +89,9 @@ type Runner interface {
 	// Recheck examines every instance again. Its result is closed once those that have exited or fail
 	// a probe have been reported.
 	Recheck() <-chan struct{}
+	// RecheckConfirmed is Recheck for a machine that is not suspended. It does not wait for a slow probe
+	// whose instance can still be withdrawn within its bound.
+	RecheckConfirmed() <-chan struct{}
 	// Close ends supervision and leaves the instances running.
 	Close() error
 }
