@@ -22,7 +22,7 @@ create_disk() {
 # boot_machine DATE EXPECTED_LINE [QEMU_ARGUMENT...]
 boot_machine() {
   timeout 900 qemu-system-x86_64 -accel tcg -m 1024 -nic none -display none -serial stdio -no-reboot -rtc "base=$1" \
-    -drive "file=$work_directory/disk,format=raw,if=virtio" -kernel "$root"/boot/vmlinuz-* -initrd "$work_directory/initrd" "${@:3}" \
+    -drive "file=$work_directory/disk,format=raw,if=virtio${drive_options:-}" -kernel "$root"/boot/vmlinuz-* -initrd "$work_directory/initrd" "${@:3}" \
     -append 'root=/dev/vda rootfstype=ext4 rw console=ttyS0 quiet panic=-1 systemd.show_status=false systemd.getty_auto=no' </dev/null |
     tee "$work_directory/console"
   grep -q "$2" "$work_directory/console"

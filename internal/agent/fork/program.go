@@ -50,13 +50,14 @@ const (
 	stageSession
 	stageCredentials
 	stageDirectory
+	stagePriority
 	StagePermit
 	stageExpiry
 	stageExec
 )
 
 func (s Stage) String() string {
-	return [...]string{"dup", "setsid", "setuid", "chdir", "wait for the agent", "check the permit", "execve"}[s]
+	return [...]string{"dup", "setsid", "setuid", "chdir", "reset the priority", "wait for the agent", "check the permit", "execve"}[s]
 }
 
 // A Message is a failure, or with StagePermit and no error, a request for a permit.
@@ -71,6 +72,7 @@ type Command struct {
 	Arguments, Environment []string
 	Credential             *syscall.Credential // nil for the parent's user
 	IsWrapper              bool                // it keeps ControlDescriptor across its execve
+	Protection             Protection
 	// Descriptors[n] becomes the child's descriptor n. Each is above ControlDescriptor, or negative for none.
 	Descriptors [ControlDescriptor + 1]int
 }
@@ -94,6 +96,7 @@ type Program struct {
 	now        syscall.Timespec
 	pidfd      int32
 	usesMemory int32 // the kernel clears it when the child executes or exits
+	usesVfork  bool
 	pinner     runtime.Pinner
 }
 
@@ -146,7 +149,7 @@ const (
 
 func newEmptyProgram() *Program {
 	const typicalStepCount = 24
-	p := &Program{steps: make([]step, 0, typicalStepCount), usesMemory: 1}
+	p := &Program{steps: make([]step, 0, typicalStepCount), usesMemory: notStarted}
 	p.addSend(&p.failure)
 	p.addLoop(0, syscall.SYS_EXIT_GROUP, statusNotExecuted)
 	return p
@@ -209,6 +212,9 @@ func NewProgram(c Command) (*Program, error) {
 		return nil, errNulByte
 	}
 	p := newEmptyProgram()
+	if c.Protection.HasNegativeOOMScore {
+		p.addStartSignal()
+	}
 	for target, source := range c.Descriptors {
 		flags := uintptr(0)
 		if target == ControlDescriptor && !c.IsWrapper || source < 0 {
@@ -225,6 +231,9 @@ func NewProgram(c Command) (*Program, error) {
 	p.addPermitRead()
 	p.addCall(stageSession, syscall.SYS_SETSID)
 	p.addLoop(0, syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, getTimerSlack())
+	if c.Protection.HasNegativeOOMScore {
+		p.addOOMScoreReset()
+	}
 	if user := c.Credential; user != nil {
 		groups := append([]uint32{0}, user.Groups...)[1:] // never nil
 		p.addCall(stageCredentials, syscall.SYS_SETGROUPS, uintptr(len(groups)), pinAddress(p, unsafe.SliceData(groups)))
@@ -232,20 +241,39 @@ func NewProgram(c Command) (*Program, error) {
 		p.addCall(stageCredentials, syscall.SYS_SETUID, uintptr(user.Uid))
 	}
 	p.addCall(stageDirectory, syscall.SYS_CHDIR, pinAddress(p, directory))
+	p.addPriorityReset(c.Protection)
 	return p, p.addExec(c.Path, c.Arguments, c.Environment)
 }
 
 // Start returns at once. The caller keeps p until TryRelease succeeds, also after an error.
 func (p *Program) Start() (pid, pidfd int, err error) {
+	if p.usesVfork {
+		pid = p.vfork()
+	} else {
+		pid = p.clone(0)
+	}
+	if pid < 0 {
+		return 0, 0, syscall.Errno(-pid)
+	}
+	return pid, int(p.pidfd), nil
+}
+
+// clone returns the child's PID or -errno.
+func (p *Program) clone(flags uintptr) (pid int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// No handler of the runtime may run in the child.
 	defer setSignalMask(setSignalMask(math.MaxUint64))
-	if pid = cloneAndInterpret(syscall.CLONE_VM|syscall.CLONE_PIDFD|syscall.CLONE_CHILD_CLEARTID|uintptr(syscall.SIGCHLD), p); pid < 0 {
-		p.usesMemory = 0
-		return 0, 0, syscall.Errno(-pid)
+	flags |= syscall.CLONE_VM | syscall.CLONE_PIDFD | syscall.CLONE_CHILD_CLEARTID | uintptr(syscall.SIGCHLD)
+	if p.usesVfork {
+		pid = cloneBlocking(flags, p)
+	} else {
+		pid = cloneAndInterpret(flags, p)
 	}
-	return pid, int(p.pidfd), nil
+	if pid < 0 {
+		atomic.StoreInt32(&p.usesMemory, 0)
+	}
+	return pid
 }
 
 func setSignalMask(mask uint64) (former uint64) {

@@ -19,14 +19,15 @@ const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sb
 
 // A command is ready to execute. Its fields may hold secrets, so no error includes them.
 type command struct {
-	path           string
-	arguments      []string
-	environment    []string
-	directory      string
-	credential     *syscall.Credential // nil for the agent's user
-	extraFile      *os.File            // if set, it becomes fork.ExtraDescriptor
-	wrappedPath    string              // if set, path is the wrapper, which runs this executable
-	settingsDigest uint64              // only of a main process
+	path            string
+	arguments       []string
+	environment     []string
+	directory       string
+	credential      *syscall.Credential // nil for the agent's user
+	extraFile       *os.File            // if set, it becomes fork.ExtraDescriptor
+	wrappedPath     string              // if set, path is the wrapper, which runs this executable
+	keepsProtection bool                // see getProtection
+	settingsDigest  uint64              // only of a main process
 	launchHooks
 }
 

@@ -86,6 +86,7 @@ func runHolder() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGPWR) // P6
 	_ = os.WriteFile("/proc/self/comm", []byte("lumen-holder"), 0)   // ps would show "exe"
 	slowMonitorThread()
+	_ = lockMemory() // the agent logs the same failure
 	inherited, err := net.FileListener(os.NewFile(fork.ExtraDescriptor, "listener"))
 	if err != nil {
 		return err

@@ -165,7 +165,7 @@ func (c *holderClient) startHolder(ctx context.Context, listener *os.File) error
 	defer output.Close()
 	holder, err := children.start(ctx, command{
 		path: selfExecutable, arguments: []string{holderName},
-		environment: []string{"GOMAXPROCS=1"}, directory: "/", extraFile: listener,
+		environment: []string{"GOMAXPROCS=1"}, directory: "/", extraFile: listener, keepsProtection: true,
 	}, c.supervisor.buildMarker(region.Grant{}), output)
 	if err == nil {
 		_ = children.release(holder.pid) // it is reaped as an orphan

@@ -107,7 +107,7 @@ func (t *childTable) forkChild(c command, output *os.File) (_ *process, control 
 	}
 	program, err := fork.NewProgram(fork.Command{
 		Path: c.path, Directory: c.directory, Arguments: c.arguments, Environment: c.environment,
-		Credential: c.credential, IsWrapper: c.wrappedPath != "", Descriptors: sources,
+		Credential: c.credential, IsWrapper: c.wrappedPath != "", Descriptors: sources, Protection: c.getDroppedProtection(),
 	})
 	if err != nil {
 		return nil, nil, err

@@ -68,6 +68,9 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if err := lockMemory(); err != nil {
+		config.Logger.Warn("memory not locked; instances can evict the agent's pages", "error", err)
+	}
 	s := &Supervisor{
 		config:       config,
 		identity:     hashIdentity(config.Identity),

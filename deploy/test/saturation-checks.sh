@@ -1,0 +1,41 @@
+# saturate-machine.sh runs this inside its machine.
+set -Eeu
+trap 'echo "FAIL: $BASH_COMMAND"; journalctl -b -n 40 --no-pager -u "lumen-*"; sleep 1' ERR
+get_agent_pid() { systemctl show --value --property MainPID lumen-agent; }
+wait_for_lookup() { timeout 300 sh -c 'until busybox wget -qO- http://10.20.0.5:7480/v1/services/web | grep -q m1; do sleep 1; done' 2>/dev/null; }
+
+mkfifo /run/saturate /run/silent
+modprobe virtio_net
+ip address add 10.20.0.5/24 dev eth0
+ip link set eth0 up && ip link set lo up
+timeout 300 sh -c 'until [ "$(wc -l </run/inherited)" = 50 ]; do sleep 1; done' 2>/dev/null
+wait_for_lookup
+if [[ -e /root/upgrade.deb ]]; then
+  instance_pid=$(pidof busybox)
+  dpkg -i /root/upgrade.deb >/dev/null
+  systemctl restart lumen-agent
+  wait_for_lookup
+  kill -KILL "$(pidof lumen-state-holder)"
+  [[ $(pidof busybox) == "$instance_pid" ]]
+  echo "ok: the instance has kept its PID across the upgrade"
+fi
+sleep 15
+[[ $(sort -u /run/inherited) == 'policy 0, nice 0, I/O class none: prio 0, OOM score 0' ]]
+echo "ok: the instances have the default priorities"
+agent_pid=$(get_agent_pid)
+for pid in "$agent_pid" "$(pidof lumen-state-holder)"; do
+  echo "$(cat "/proc/$pid/comm"): nice and policy $(cut -d' ' -f19,41 "/proc/$pid/stat"), I/O class $(ionice -p "$pid"), OOM score $(cat "/proc/$pid/oom_score_adj")," $(grep -E '^(Rss|Locked):' "/proc/$pid/smaps_rollup")
+done
+
+# From here on this shell starts no process, which could take minutes.
+echo -1000 >/proc/$$/oom_score_adj
+chrt --rr --pid 1 $$
+exec 3<>/run/saturate 4<>/run/silent
+echo "the load begins"
+printf '\n%.0s' {1..50} >&3
+read -r -t 185 -u 4 || true
+for resource in cpu memory io; do read -r line </proc/pressure/$resource && echo "$resource: $line"; done
+while read -r name count; do [[ $name != oom_kill && $name != pgmajfault ]] || echo "$name $count"; done </proc/vmstat
+[[ -e /proc/$agent_pid ]]
+echo "the load has ended"
+read -r -t 1 -u 4 || echo o >/proc/sysrq-trigger
