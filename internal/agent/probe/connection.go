@@ -15,18 +15,19 @@ import (
 	"lumen.example/lumen.git/internal/network/transport"
 )
 
-// A connection carries one probe: a connect, at most one request, and the reads of the response.
+// A connection carries one probe: a connect, and then requests and responses in turn.
 //
 // Invariant: it times out only if the instance has had the whole timeout, and the kernel still has no answer from it.
-// The deadline moves by the time between the handshake and the request, and each wait ends with another system call.
+// Each write moves the deadline by the time since the instance's last answer, and each wait ends with another system call.
 // No delay of this process can therefore fail a probe, or extend one by more than that delay (journal/probes.md).
 type connection struct {
 	ctx        context.Context
 	endpoint   netip.AddrPort
 	descriptor int
 	deadline   time.Time
-	// connectTime precedes the handshake's end by a duration that counts toward the timeout.
-	connectTime time.Time
+	// The instance has had its share of the timeout up to chargedTime, and up to what it has sent since, if hasWaited.
+	chargedTime time.Time
+	hasWaited   bool
 
 	// Most calls need no wait, so the first wait sets these.
 	file         *os.File
@@ -40,15 +41,10 @@ func dial(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration) (
 		return nil, fmt.Errorf("dial tcp %s: %w", endpoint, err)
 	}
 	now := time.Now()
-	c := &connection{ctx: ctx, endpoint: endpoint, descriptor: descriptor, deadline: now.Add(timeout), connectTime: now}
+	c := &connection{ctx: ctx, endpoint: endpoint, descriptor: descriptor, deadline: now.Add(timeout), chargedTime: now}
 	if err := c.complete("dial", true, func() error { return transport.FinishConnect(descriptor, endpoint) }); err != nil {
 		c.close()
 		return nil, err
-	}
-	if c.file != nil { // the handshake has ended before this process noticed it
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			c.connectTime = time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
-		}
 	}
 	return c, nil
 }
@@ -57,6 +53,7 @@ func dial(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration) (
 func (c *connection) complete(operation string, isWrite bool, call func() error) error {
 	err := call()
 	if errors.Is(err, unix.EAGAIN) {
+		c.hasWaited = true
 		waitError := c.wait(isWrite, func(uintptr) bool {
 			err = call()
 			return !errors.Is(err, unix.EAGAIN)
@@ -90,14 +87,25 @@ func (c *connection) wait(isWrite bool, isComplete func(uintptr) bool) error {
 	return cmp.Or(context.Cause(c.ctx), err)
 }
 
-// sendRequest gives the instance what the handshake has left of the timeout.
-func (c *connection) sendRequest(request []byte) error {
-	_, err := c.Write(request)
-	c.deadline = c.deadline.Add(time.Since(c.connectTime))
-	return err
+// computeRemainingTimeout returns what the instance's answers have left of the timeout. The kernel knows when the last
+// one arrived, which this process may have noticed much later.
+func (c *connection) computeRemainingTimeout() time.Duration {
+	remaining := c.deadline.Sub(c.chargedTime)
+	if c.hasWaited {
+		if info, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			remaining = min(remaining, time.Until(c.deadline)+time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond)
+		}
+	}
+	return remaining
 }
 
 func (c *connection) Write(data []byte) (writtenCount int, err error) {
+	remaining := c.computeRemainingTimeout()
+	c.deadline = time.Now().Add(remaining)
+	defer func() {
+		c.chargedTime, c.hasWaited = time.Now(), false
+		c.deadline = c.chargedTime.Add(remaining)
+	}()
 	for err == nil && writtenCount < len(data) {
 		err = c.complete("write", true, func() error {
 			byteCount, err := unix.SendmsgN(c.descriptor, data[writtenCount:], nil, nil, unix.MSG_NOSIGNAL)

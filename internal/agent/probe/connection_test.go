@@ -35,21 +35,31 @@ func serveConnections(t *testing.T, handle func(net.Conn)) netip.AddrPort {
 
 func TestDelayOfTheProberFailsNoProbe(t *testing.T) {
 	const timeout, delay = time.Second, 1100 * time.Millisecond
-	for name, test := range map[string]struct{ beforeRequest, afterRequest time.Duration }{
-		"before the request": {beforeRequest: delay}, "after the request": {afterRequest: delay},
+	for name, test := range map[string]struct{ beforeRequest, afterRequest, afterResponse time.Duration }{
+		"before the request": {beforeRequest: delay}, "after the request": {afterRequest: delay}, "after the response": {afterResponse: delay},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, err := dial(t.Context(), serveConnections(t, func(accepted net.Conn) { _, _ = io.CopyN(accepted, accepted, 1) }), timeout)
+			c, err := dial(t.Context(), serveConnections(t, func(accepted net.Conn) {
+				for range 2 {
+					_, _ = accepted.Read(make([]byte, 1))
+					time.Sleep(timeout / 50) // so that the prober waits
+					_, _ = accepted.Write([]byte("x"))
+				}
+			}), timeout)
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer c.close()
 			time.Sleep(test.beforeRequest)
-			expectResult(t, "sendRequest", "<nil>", c.sendRequest([]byte("x")))
-			time.Sleep(test.afterRequest)
-			_, err = c.Read(make([]byte, 1))
-			expectResult(t, "Read", "<nil>", err)
+			for range 2 { // as with TLS
+				_, err = c.Write([]byte("x"))
+				expectResult(t, "Write", "<nil>", err)
+				time.Sleep(test.afterRequest)
+				_, err = c.Read(make([]byte, 1))
+				expectResult(t, "Read", "<nil>", err)
+				time.Sleep(test.afterResponse)
+			}
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"strconv"
 	"time"
@@ -35,9 +34,9 @@ func CheckGRPC(ctx context.Context, endpoint netip.AddrPort, timeout time.Durati
 	if err != nil {
 		return err
 	}
-	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, writer io.Writer) error {
+	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, c *connection) error {
 		var response grpc_health_v1.HealthCheckResponse
-		message, err := readCallResult(http2.NewFramer(writer, reader))
+		message, err := readCallResult(http2.NewFramer(c, reader))
 		if err == nil {
 			err = proto.Unmarshal(message, &response)
 		}

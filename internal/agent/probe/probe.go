@@ -42,13 +42,13 @@ func CheckTCP(ctx context.Context, endpoint netip.AddrPort, timeout time.Duratio
 }
 
 // exchange sends request on a new connection, and passes the first maxResponseBytes of the response to check.
-func exchange(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration, request []byte, check func(*bufio.Reader, io.Writer) error) error {
+func exchange(ctx context.Context, endpoint netip.AddrPort, timeout time.Duration, request []byte, check func(*bufio.Reader, *connection) error) error {
 	c, err := dial(ctx, endpoint, timeout)
 	if err != nil {
 		return err
 	}
 	defer c.abort()
-	if err := c.sendRequest(request); err != nil {
+	if _, err := c.Write(request); err != nil {
 		return err
 	}
 	limited, reader := &io.LimitedReader{R: c, N: maxResponseBytes}, responseReaders.Get().(*bufio.Reader)
@@ -68,7 +68,7 @@ func CheckHTTP(ctx context.Context, endpoint netip.AddrPort, timeout time.Durati
 		return errors.New("the http probe's path is not valid in a URL")
 	}
 	request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Go-http-client/1.1\r\nConnection: close\r\n\r\n", target.RequestURI(), target.Host)
-	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, _ io.Writer) error {
+	return exchange(ctx, endpoint, timeout, request, func(reader *bufio.Reader, _ *connection) error {
 		response, err := readFinalResponse(reader) //nolint:bodyclose // that would read the whole body
 		if err != nil {
 			return err

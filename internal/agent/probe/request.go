@@ -80,10 +80,9 @@ func (r *roundTripper) RoundTrip(request *http.Request) (response *http.Response
 	if err := request.Write(&encoded); err != nil {
 		return nil, errors.New("the http probe's request is not valid")
 	}
-	receive := func(reader *bufio.Reader, _ io.Writer) error {
-		// Only the time that it has taken to answer counts against the instance.
-		defer func(startTime time.Time) { r.remainingTimeout -= time.Since(startTime) }(time.Now())
+	receive := func(reader *bufio.Reader, c *connection) error {
 		response, err = r.readResponse(reader) //nolint:bodyclose // its body is in memory
+		r.remainingTimeout = c.computeRemainingTimeout()
 		return err
 	}
 	endpoint := netip.AddrPortFrom(r.address, uint16(port))
@@ -91,13 +90,13 @@ func (r *roundTripper) RoundTrip(request *http.Request) (response *http.Response
 		err = exchange(request.Context(), endpoint, r.remainingTimeout, encoded.Bytes(), receive)
 		return response, err
 	}
-	err = exchange(request.Context(), endpoint, r.remainingTimeout, nil, func(reader *bufio.Reader, writer io.Writer) error {
+	err = exchange(request.Context(), endpoint, r.remainingTimeout, nil, func(reader *bufio.Reader, c *connection) error {
 		// As for the kubelet, no certificate could name the address of a pod.
-		secured := tls.Client(stream{reader: reader, writer: writer}, &tls.Config{InsecureSkipVerify: true})
+		secured := tls.Client(stream{reader: reader, writer: c}, &tls.Config{InsecureSkipVerify: true})
 		if _, err := secured.Write(encoded.Bytes()); err != nil {
 			return err
 		}
-		return receive(bufio.NewReader(secured), secured)
+		return receive(bufio.NewReader(secured), c)
 	})
 	return response, err
 }

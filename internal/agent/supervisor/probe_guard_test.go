@@ -17,6 +17,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // expectProbeFailure waits until a probe of instance 0 has failed with text, and requires that firstGrant has reported nothing.
@@ -58,6 +59,23 @@ func TestUnkillableProbeDelaysNoReport(t *testing.T) {
 	<-m.Recheck()
 	killProcess(m.openPIDFile("pid"))
 	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
+}
+
+// P5
+func TestRecheckOfAConfirmedMachineLeavesASlowProbeItsBound(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	t.Parallel()
+	spec := newShellSpec(idleScript)
+	spec.Probe.Command = []string{"sh", "-c", "test ! -e hung || sleep 600"}
+	spec.Probe.Timeout, spec.Probe.FailureThreshold = 2*recheckTimeout, 2
+	m := launchOne(t, spec)
+	m.expectPhases(region.PhaseRunning)
+	m.createFile("hung")
+	<-m.RecheckConfirmed()
+	if phases := m.getPhases(firstGrant); len(phases) != 1 {
+		t.Errorf("phases after the recheck = %v, expected only running", phases)
+	}
+	m.expectPhases(region.PhaseRunning, region.PhaseUnready)
 }
 
 // P5
