@@ -72,6 +72,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [The speed of one agent's lookups](lookup-speed.md)
 - [An agent's memory](agent-memory.md)
 - [What an idle agent costs](idle-agent.md)
+- [Protecting the agent from its instances](agent-protection.md)
 
 ## Operating
 

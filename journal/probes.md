@@ -57,8 +57,8 @@ Real, at `b72c9077`: script `agent/130` had 3 withdrawals of a healthy instance 
 | Count only the time in which the agent runs | An agent that runs for a tenth of the time finds a hang ten times later. Used only where no kernel state can decide: the launch of an `exec` probe, and the 3 s of a recheck, during which the machine is not listed. |
 | Ask the kernel | Chosen. The timeout starts when the kernel has the request, and one more `read` follows its end. |
 
-That needs a probe of one round trip. `net/http` and the gRPC client pass a request between goroutines, and the latter waits for the server's settings first, so both were replaced by one write.
-The handshake's share of the timeout comes from `TCP_INFO`, not from when the agent noticed it. An `exec` probe already counted its exit status whenever it had one.
+That needs a probe that makes its own system calls. `net/http` and the gRPC client pass a request between goroutines, and the latter waits for the server's settings first, so both were replaced by one write.
+With several round trips, as for TLS, each one's share of the timeout comes from `TCP_INFO`, not from when the agent noticed the answer. An `exec` probe already counted its exit status whenever it had one.
 
 A late agent still begins its probes late. The deadline that bounds a hang therefore counts from when the first failed probe was due. It needs a real failure, so it withdraws no instance that passes each probe.
 

@@ -49,7 +49,7 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 // The scripts in tests/regression show the effect of these settings under real systemd and a real API server.
 func TestShippedFilesKeepTheirSettings(t *testing.T) {
 	for name, settings := range map[string][]string{
-		"systemd/lumen-agent.service":  {"Wants=lumen-directory@agent.service", "ExecStartPre=-/bin/mkdir -p /run/lumen"},
+		"systemd/lumen-agent.service":  {"Wants=lumen-directory@agent.service", "Nice=-20", "OOMScoreAdjust=-900", "CPUWeight=100", "ExecStartPre=-/bin/mkdir -p /run/lumen"},
 		"systemd/lumen-server.service": {"Wants=lumen-directory@node.service", "AF_INET6 AF_NETLINK"},
 		"systemd/lumen-gate.service":   {"Requires=lumen-directory@agent.service", "After=lumen-directory@agent.service", "Restart=on-failure"},
 		"debian/prerm":                 {"ln -s package-removed /run/lumen/gate-open"},

@@ -12,11 +12,11 @@ ip tuntap add machine mode tap
 for number in 1 2 3 4; do ip address add "10.20.0.$number/24" dev machine; done
 ip link set lo up && ip link set machine up
 
-# 50 instances each run 8 busy loops, hold 20 MiB of the machine's 1 GiB, and write and read a disk that allows 200 operations a second.
+# 50 instances each hold 20 MiB of the machine's 1 GiB, write and read a disk that allows 200 operations a second, and after 30 s run 8 busy loops.
 cat >"$root/root/load.sh" <<'END'
 echo "policy $(cut -d' ' -f41 /proc/$$/stat), nice $(nice), I/O class $(ionice), OOM score $(cat /proc/self/oom_score_adj)" >>/run/inherited
 read -r line </run/saturate
-for index in 1 2 3 4 5 6 7 8; do while :; do :; done & done
+for index in 1 2 3 4 5 6 7 8; do (sleep 30; while :; do :; done) & done
 while :; do busybox dd if=/dev/zero of=/dev/null bs=20M; done &
 while :; do busybox dd if=/dev/zero of=data bs=256K count=32 conv=fsync; done &
 while :; do busybox dd if=/dev/vda of=/dev/null bs=256K count=256 skip=$((BLOCK_INDEX * 150)); done
@@ -48,6 +48,7 @@ machine_pid=$!
 is_running_without() { kill -0 $machine_pid 2>/dev/null && ! grep -q "$1" "$work_directory/console"; }
 count_suspensions() { grep -c 'machines suspended' "$work_directory/ledger.log" || true; }
 while is_running_without 'the load begins'; do sleep 0.2; done
+kill -0 $machine_pid
 initial_count=$(count_suspensions) end_seconds=$((SECONDS + 180))
 while ((SECONDS < end_seconds)); do
   curl -s --noproxy '*' --max-time 5 -o /dev/null -w '%{http_code} %{time_total}\n' 'http://10.20.0.5:7480/v1/services/web?wait=0s' || true
