@@ -23,6 +23,9 @@ The CPU time is sampled from the process tree, because `wait4` misses every proc
 All 167 scripts of `agent`, `plans`, `ledger` and `scheduler` would fit into 6 minutes by those costs. But if each fails once in 500 runs, such a stage fails once in 4, and a few runs cannot tell that rate from zero.
 So `ci.txt` has 40 that can be repeated often as a whole. It omits those that race with an `execve`, need the git history or are expected to fail, and those of data directories and reservations, which were being redesigned.
 
+37 of them passed all 15 runs of the stage, and 3 that were added later all of their 11. With 14 at once, the last five runs took 83 to 135 s.
+The fleet's smoke test passed 13 of 14 runs, ten in 29 to 43 s and the slowest in 134 s. It failed when its hosts started late and refused the epoch; they now warn instead.
+
 ## Overlapping stages
 
 In one run before the change, `go vet` took 12 s, the linter 29, the package 38, the tests 336, the mutations 145, and the race detector 332, of which about 35 were compilation.
