@@ -18,6 +18,16 @@ still forgot a directory once its row was reused.
 The first encoding compressed those entries in one section. After three changes that each rename 40 of 400 machines, the move of one instance then took 40,675 bytes of a 196,078-byte plan
 (`TestSmallChangeAltersFewBytesOfThePlan`, which allows 5%). The entries hardly compress, so they and the ids are now stored uncompressed, and a difference stays small.
 
+The rules of the matching use maps, which first made a large change 1.6 to 2.4 times as expensive. A merge of two sorted lists now settles the unchanged entries before them.
+Real, `BenchmarkRepeatedChanges` cut to 20 changes that each move 5% of 2.1M instances; user CPU time of one run each, on a loaded host:
+
+| services | `b72c9077` | maps alone | with the merge |
+| --- | ---: | ---: | ---: |
+| gated | 35 s | 57 s | 32 s |
+| daemon | 38 s | 91 s | 43 s |
+
+The daemons' plan then takes 15.8 MB instead of 15.5 MB, and 35 MiB instead of 34 MiB on an agent.
+
 ## The directory
 
 The agent cannot tell a new instance from one that the plan has forgotten and a manifest declares again. Three answers were considered:

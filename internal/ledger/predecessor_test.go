@@ -126,12 +126,14 @@ func TestD1HoldOutlastsChangeOfPortAndRollback(t *testing.T) {
 }
 
 func TestPlanThatDeclaresThePredecessorAgainEndsTheHold(t *testing.T) {
-	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
-	l.startInstance("db/0")
-	l.changeServices("{name: db, machines: [m2]}", true, "")
-	l.changeServices("{name: db, machines: [m2, m1]}", false, "")
-	if record := l.getRecord("db/0"); record.AwaitsPredecessor() {
-		t.Errorf("record of db/0 = %+v, expected no HoldPredecessor", record)
+	for first, second := range map[string]string{"m1": "m2", "{machine: m1, id: a}": "{machine: m2, id: b}"} { // one UID, and two
+		l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: ["+first+"]}]")
+		l.startInstance("db/0")
+		l.changeServices("{name: db, machines: ["+second+"]}", true, "")
+		l.changeServices("{name: db, machines: ["+second+", "+first+"]}", false, "")
+		if record := l.getRecord("db/0"); record.AwaitsPredecessor() {
+			t.Errorf("record of db/0 on %s = %+v, expected no HoldPredecessor", second, record)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ type identityTable struct {
 	// aliases has, by the ordinal of a row that had passed on its instance, the ordinal of that instance's UID. Its inner maps are shared between plans.
 	aliases map[region.ServiceID]map[region.InstanceIndex]region.InstanceIndex
 
-	sharedUIDs map[serviceUID][]region.InstanceID // derived: the rows of each UID that has several; nil in an agent's plan
+	sharedUIDs map[region.InstanceID][]region.InstanceID // derived, by row: all the rows of its UID, if that has several; nil in an agent's plan
 }
 
 // uidSeries covers the ordinals of a service from firstOrdinal up to the next series.
@@ -51,11 +51,6 @@ func (t *identityTable) findInherited(id region.InstanceID) (uid region.Instance
 	}
 	uid, isInherited = t.inherited[id]
 	return uid, isInherited
-}
-
-type serviceUID struct {
-	service region.ServiceID
-	uid     region.InstanceUID
 }
 
 func cloneMap[Key comparable, Value any](source map[Key]Value) map[Key]Value {
@@ -166,11 +161,7 @@ func (p *Plan) IsSameHost(a, b region.MachineID) bool {
 
 // ListOtherPlacements returns the other rows with the UID of id, in the order of their indexes. It needs Instances.
 func (p *Plan) ListOtherPlacements(id region.InstanceID) []region.InstanceID {
-	if len(p.identities.sharedUIDs) == 0 {
-		return nil
-	}
-	rows := p.identities.sharedUIDs[serviceUID{p.Instances[id].Service, p.GetUID(id)}]
-	return slices.DeleteFunc(slices.Clone(rows), func(row region.InstanceID) bool { return row == id })
+	return slices.DeleteFunc(slices.Clone(p.identities.sharedUIDs[id]), func(row region.InstanceID) bool { return row == id })
 }
 
 // ListContinuations pairs each instance that next removes from active with the added one that has its UID.
@@ -191,27 +182,35 @@ func (p *Plan) indexUIDs() {
 	if p.compact != nil || len(t.inherited) == 0 {
 		return
 	}
-	t.sharedUIDs = map[serviceUID][]region.InstanceID{}
-	hasInherited := map[region.ServiceID]bool{}
+	rowsByUID := map[region.ServiceID]map[region.InstanceUID][]region.InstanceID{} // only the inherited UIDs
 	for id, uid := range t.inherited {
-		t.sharedUIDs[serviceUID{p.Instances[id].Service, uid}], hasInherited[p.Instances[id].Service] = nil, true
+		service := p.Instances[id].Service
+		if rowsByUID[service] == nil {
+			rowsByUID[service] = map[region.InstanceUID][]region.InstanceID{}
+		}
+		rowsByUID[service][uid] = nil
 	}
-	for service := range hasInherited {
+	t.sharedUIDs = map[region.InstanceID][]region.InstanceID{}
+	for service, groups := range rowsByUID {
 		for _, id := range p.ListServiceInstances(service) {
-			key := serviceUID{service, p.GetUID(id)}
-			if rows, isInherited := t.sharedUIDs[key]; isInherited {
-				t.sharedUIDs[key] = append(rows, id)
+			uid := p.GetUID(id)
+			if rows, isInherited := groups[uid]; isInherited {
+				groups[uid] = append(rows, id)
+			}
+		}
+		for _, rows := range groups {
+			for i := 0; i < len(rows) && len(rows) > 1; i++ {
+				t.sharedUIDs[rows[i]] = rows
 			}
 		}
 	}
-	maps.DeleteFunc(t.sharedUIDs, func(_ serviceUID, rows []region.InstanceID) bool { return len(rows) < 2 })
 }
 
 // checkUIDsUnique follows indexUIDs.
 func (p *Plan) checkUIDsUnique() error {
-	for key, rows := range p.identities.sharedUIDs {
+	for id, rows := range p.identities.sharedUIDs {
 		if p.IsDeclared(rows[1]) { // the declared rows are the first
-			return fmt.Errorf("service %q declares UID %s twice", p.Services[key.service].Name, key.uid)
+			return fmt.Errorf("service %q declares UID %s twice", p.GetService(id).Name, p.GetUID(id))
 		}
 	}
 	return nil

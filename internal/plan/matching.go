@@ -38,8 +38,8 @@ func (s *Successor) ListAmbiguities() []Ambiguity { return s.ambiguities }
 // serviceMatcher matches the entries of one service.
 type serviceMatcher struct {
 	*Successor
-	service       *Service // of the next plan
-	rows          []region.InstanceID
+	service       *Service            // of the next plan
+	rows          []region.InstanceID // the declared ones first
 	members       []member
 	isTaken       map[region.InstanceID]bool // by row; true for all the rows of a matched instance
 	origins       map[region.InstanceID]region.InstanceID
@@ -64,22 +64,29 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 			return
 		}
 		m := &serviceMatcher{
-			Successor: s, service: &s.next.Services[service], rows: s.active.listRows(service), origins: origins, keepsMoves: keepsMoves,
-			isTaken: make(map[region.InstanceID]bool, len(rows)), isMatchedByID: map[region.InstanceIndex]bool{},
+			Successor: s, service: &s.next.Services[service], origins: origins, keepsMoves: keepsMoves,
+			isTaken: map[region.InstanceID]bool{}, isMatchedByID: map[region.InstanceIndex]bool{},
 		}
 		if m.service.Type != manifest.TypeGated { // its supervisor has the data, and knows nothing of the rename
 			m.renames = renames
 		}
-		m.members = column.Map(entries, func(entry region.InstanceID) member {
-			placement := getPlacement(entry)
-			return member{service, declared.Instances[entry].Index, noInstance, nil, placement, placement, declared.GetManifestID(entry)}
-		})
+		placements := column.Map(entries, getPlacement)
+		m.service.Instances, m.rows = slices.Repeat([]region.InstanceID{noInstance}, len(entries)), s.active.listRows(service)
+		if !slices.ContainsFunc(entries, func(entry region.InstanceID) bool { return declared.GetManifestID(entry) != "" }) {
+			m.matchUnchanged(placements, rows)
+		}
+		for index, placement := range placements {
+			if m.service.Instances[index] == noInstance {
+				m.members = append(m.members, member{service, region.InstanceIndex(index), noInstance, nil, placement, placement, declared.GetManifestID(entries[index])})
+			}
+		}
 		m.matchIDs(service)
 		m.matchPlacements()
-		m.matchPortChanges(rows)
-		m.matchOnlyInstance(rows)
+		m.matchPortChanges()
+		if len(rows) == 1 && len(entries) == 1 {
+			m.matchOnlyInstance(rows[0])
+		}
 		m.keepMoves()
-		m.service.Instances = make([]region.InstanceID, len(entries))
 		membersByService[i], ambiguitiesByService[i] = m.members, m.ambiguities
 	}
 	var matchers sync.WaitGroup
@@ -156,6 +163,47 @@ func (m *serviceMatcher) setSource(entry *member, row region.InstanceID) {
 		}
 	}
 	entry.source = row
+}
+
+// sortByPlacement returns a key for each placement, with its index in the low bits. Integers sort three times as fast as structures.
+func sortByPlacement(placements []manifest.Instance) []uint64 {
+	keys := make([]uint64, len(placements))
+	for index, placement := range placements {
+		keys[index] = (uint64(placement.Machine)<<16|uint64(placement.Port))<<indexBits | uint64(index)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+const indexBits = 26
+
+// These do not compile if the limits of a manifest outgrow such a key.
+const (
+	_ uint64 = manifest.MaxMachines << (16 + indexBits)
+	_ uint64 = 1<<indexBits - 2*manifest.MaxInstances
+)
+
+// matchUnchanged only saves time (journal/instance-identity.md). It takes out of the other rules each entry and declared row that are
+// alone at their placement, if the row has neither an id nor another placement.
+func (m *serviceMatcher) matchUnchanged(placements []manifest.Instance, declared []region.InstanceID) {
+	entryKeys, rowKeys := sortByPlacement(placements), sortByPlacement(column.Map(declared, m.locate))
+	isAlone := func(keys []uint64, i int) bool {
+		return (i == 0 || keys[i-1]>>indexBits != keys[i]>>indexBits) && (i+1 == len(keys) || keys[i+1]>>indexBits != keys[i]>>indexBits)
+	}
+	isMatched := make([]bool, len(m.rows))
+	for i, j := 0, 0; i < len(entryKeys) && j < len(rowKeys); {
+		order, entryIndex, rowIndex := cmp.Compare(entryKeys[i]>>indexBits, rowKeys[j]>>indexBits), entryKeys[i]%(1<<indexBits), rowKeys[j]%(1<<indexBits)
+		if row := declared[rowIndex]; order == 0 && isAlone(entryKeys, i) && isAlone(rowKeys, j) && m.active.GetPlacement(row) == placements[entryIndex] &&
+			m.active.GetManifestID(row) == "" && m.active.identities.sharedUIDs[row] == nil {
+			m.service.Instances[entryIndex], isMatched[rowIndex] = row, true
+		}
+		if order <= 0 {
+			i++
+		} else {
+			j++
+		}
+	}
+	m.rows = slices.DeleteFunc(slices.Clone(m.rows), func(row region.InstanceID) bool { return isMatched[m.active.Instances[row].Index] })
 }
 
 func (m *serviceMatcher) matchIDs(service region.ServiceID) {
@@ -297,8 +345,7 @@ func (m *serviceMatcher) orderDuplicates() {
 	}
 }
 
-// matchPortChanges takes the rows that the active plan declares.
-func (m *serviceMatcher) matchPortChanges(declared []region.InstanceID) {
+func (m *serviceMatcher) matchPortChanges() {
 	if !m.service.MayHaveData() {
 		return
 	}
@@ -311,7 +358,10 @@ func (m *serviceMatcher) matchPortChanges(declared []region.InstanceID) {
 		}
 	}
 	var moved []region.InstanceID
-	for _, row := range declared {
+	for _, row := range m.rows {
+		if !m.active.IsDeclared(row) {
+			break
+		}
 		machine := m.locate(row).Machine
 		if origin, isMoved := m.origins[row]; isMoved {
 			if moved = append(moved, row); len(added[m.locate(origin).Machine]) > 0 && (!m.keepsMoves || m.next.Machines[machine].IsRemoved) {
@@ -357,9 +407,9 @@ func (m *serviceMatcher) pairOnMachine(removed []region.InstanceID, added []*mem
 	}
 }
 
-func (m *serviceMatcher) matchOnlyInstance(declared []region.InstanceID) {
-	if len(declared) == 1 && len(m.members) == 1 && m.service.Type != manifest.TypeGated && m.members[0].source == noInstance && m.canContinue(&m.members[0], declared[0]) {
-		m.setSource(&m.members[0], declared[0])
+func (m *serviceMatcher) matchOnlyInstance(row region.InstanceID) {
+	if len(m.members) == 1 && m.service.Type != manifest.TypeGated && m.members[0].source == noInstance && m.canContinue(&m.members[0], row) {
+		m.setSource(&m.members[0], row)
 	}
 }
 
