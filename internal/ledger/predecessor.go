@@ -90,6 +90,9 @@ func (s *State) listTakeovers(next *plan.Plan, followsDirectories bool) (takeove
 // CheckTakeovers returns why next would leave an instance waiting for a predecessor that nothing stops, or
 // running beside it. schedulerStopsGated says that the normal scheduler ends the removed instances of gated services.
 func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGated bool) error {
+	if err := s.checkRenamedMachines(next); err != nil { // first, because a sync sets that machine aside, and no stop would resolve it
+		return err
+	}
 	willStop := func(id region.InstanceID) bool {
 		return stopsRemoved || s.GetInstance(id).IsStopping() || schedulerStopsGated && s.IsGated(id)
 	}
@@ -114,7 +117,7 @@ func (s *State) CheckTakeovers(next *plan.Plan, stopsRemoved, schedulerStopsGate
 				name, next.Machines[next.Instances[origin].Machine].Name)
 		}
 	}
-	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop), s.checkRenamedMachines(next))
+	return cmp.Or(s.checkRelocatedTakeovers(next, willWait), s.checkOrphanedReplacements(next, willStop))
 }
 
 // ReservedAddressError refuses a plan that gives a machine the address of a removed one whose instances may still run.

@@ -277,3 +277,12 @@ func TestRenameOfAMachineHoldsNoSibling(t *testing.T) {
 	l.expectActivation(activation, "")
 	l.expectHolds("db/1")
 }
+
+func TestRenameOfARunningMachineIsRefusedForItsAddress(t *testing.T) {
+	const services = "services: [{name: db, machines: [m1, m2]}]"
+	l := newRunningLedger(t, regiontest.TwoMachines+services)
+	l.startInstance("db/0")
+	activation := l.stageManifest(strings.ReplaceAll(regiontest.TwoMachines+services, "m1", "m3"))
+	activation.HoldsTakeovers = true
+	l.expectActivation(activation, "gets the address")
+}
