@@ -161,19 +161,18 @@ services: [{name: kept, machines: [a%[1]d, a%[1]d]}, {name: s%[1]d, machines: [b
 }
 
 func TestOriginOfAMoveKeepsItsRow(t *testing.T) {
-	active := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: a, machines: [m1]}, {name: b, machines: [m1]}]")
+	active := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: [{name: a, machines: [m1, {machine: m1, port: 5}]}]")
 	for _, change := range []func(*plan.Successor){
 		func(successor *plan.Successor) { successor.Move(0, 1, 0) },
 		func(successor *plan.Successor) { successor.Move(2, 1, 80) },
 		func(successor *plan.Successor) { successor.Move(1, 1, 81) },
-		func(successor *plan.Successor) { successor.Move(active.Services[1].Instances[0], 1, 82) },
 	} {
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			change(successor)
 		})
 	}
-	if actual, expected := describeMoves(active), []string{"a m1 0 to a m2 80", "b m1 0 to b m2 82"}; !slices.Equal(actual, expected) {
+	if actual, expected := describeMoves(active), []string{"a m1 0 to a m2 80", "a m1 5 to a m2 81"}; !slices.Equal(actual, expected) {
 		t.Errorf("moves = %q, expected %q", actual, expected)
 	}
 }
