@@ -33,8 +33,9 @@ type admittedSet struct {
 	fillOrder    [priorityCount][]region.ServiceID // dependencies first, then the least watts for min_ready
 	isLeftOut    bitset.BitSet                     // by declared instance: admissionRecord.isLeftOut
 	// changed has the instances that have entered or left the set, until the scheduler has refreshed them.
-	changed   []region.InstanceID
-	stepCount int // the work of the present update
+	changed    []region.InstanceID
+	stepCount  int  // the work of the present update
+	hasEvicted bool // in its last fill, which may have ended the refusal of a service that it had already visited
 }
 
 // priorityCount is the number of priorities, which count from 0.
@@ -253,8 +254,9 @@ func (a *admittedSet) setInput(id region.InstanceID, input admissionInput) (need
 	updated.isIncumbent = updated.level != noLevel && previous.isConfirmed && input.isConfirmed && (previous.isIncumbent || previous.isPinned() || hasLostCharge)
 	a.setRecord(id, updated)
 	a.updateLocalDependents(id, previous.level)
-	if input.class != previous.class || updated.level != previous.level || hasLostCharge || updated.level == noLevel {
-		a.byService[placement.Service].outdatedRounds = allRounds
+	service := &a.byService[placement.Service]
+	if input.class != previous.class || updated.level != previous.level || hasLostCharge || updated.level == noLevel || service.class != classLive {
+		service.outdatedRounds = allRounds
 		return true
 	}
 	previous.isCharged = input.isCharged
@@ -314,6 +316,7 @@ func dependsLocally(state *ledger.State, dependent, dependency region.ServiceID,
 func (a *admittedSet) evictMember(id region.InstanceID) {
 	previous := a.getRecord(id).level
 	a.setLevel(id, noLevel)
+	a.hasEvicted = true
 	a.byService[a.plan.GetServiceID(id)].outdatedRounds = allRounds
 	a.updateLocalDependents(id, previous)
 }

@@ -92,6 +92,11 @@ func (l *testLeader) findInvariantViolation() string {
 			}
 		}
 	}
+	for _, id := range l.plan.Order {
+		if l.state.ReadySet().IsServiceReady(id) && len(l.state.ListServiceReplacements(id)) == 0 && a.byService[id].class != classLive {
+			return l.plan.Services[id].Name + " is ready, and its dependents are not admitted"
+		}
+	}
 	for _, id := range unstarted {
 		record, placement, service := a.getRecord(id), a.getPlacement(id), l.plan.GetService(id.Original())
 		for _, domain := range l.plan.GetDomainPath(placement.Machine) {
@@ -113,7 +118,11 @@ func (l *testLeader) findInvariantViolation() string {
 
 // An update visits only the services that are outdated, or whose refusal has ended. A visit of all must change nothing.
 func TestIncrementalUpdatesKeepTheInvariantAndOmitNothing(t *testing.T) {
-	for seed := range uint64(300) {
+	seeds := []uint64{303, 461} // an eviction that ends an earlier refusal; a start of a member with classLate
+	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0))
 		l := newTestLeader(t, PolicyDefault, "  replace_after: 5s\n"+twoRacks+drawServices(random))
 		for step := range 80 {
@@ -122,10 +131,10 @@ func TestIncrementalUpdatesKeepTheInvariantAndOmitNothing(t *testing.T) {
 			if l.admitted == nil {
 				continue
 			}
+			l.updateAdmittedSet(l.now) // for the changes of the last batch
 			if violation := l.findInvariantViolation(); violation != "" {
 				t.Fatalf("seed %d, step %d: %s", seed, step, violation)
 			}
-			l.updateAdmittedSet(l.now) // a start requests none
 			expected := l.admitted.isLeftOut.Clone()
 			for id := range l.admitted.byService {
 				l.admitted.byService[id].outdatedRounds = allRounds

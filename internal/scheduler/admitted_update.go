@@ -32,9 +32,10 @@ func (a *admittedSet) updateMembers() {
 	}
 	a.shedDomains()
 	for fillCount, isDue := 1, true; isDue; fillCount++ {
+		a.hasEvicted = false
 		a.fillLevels(fillCount <= maxFillCount)
 		a.shedDomains()
-		isDue = slices.ContainsFunc(a.plan.Order, func(id region.ServiceID) bool { return a.byService[id].outdatedRounds != 0 })
+		isDue = a.hasEvicted || slices.ContainsFunc(a.plan.Order, func(id region.ServiceID) bool { return a.byService[id].outdatedRounds != 0 })
 	}
 	for _, load := range a.loads {
 		if load != nil && load.isChanged {
@@ -193,22 +194,16 @@ func (a *admittedSet) fillService(id region.ServiceID, at level, mayAdmit bool) 
 		mayStart = mayStart && (service.class == classLive || service.isNeededLocally)
 	}
 	previousCounts := service.memberCounts
+	if !mayStart { // first, so that instances that run take the places of these toward min_ready
+		a.evictUnstarted(id, at)
+	}
 	promoted := a.promoteInstances(id, at, mayStart && mayAdmit)
 	if current <= lateRound && mayStart && !service.isNeededLocally && (service.countMembers(current) < a.getRequiredCount(id) || !a.fitsQuorum(id, at)) {
-		mayStart = false
 		promoted = a.rollBackPromotions(id, at, promoted)
+		a.evictUnstarted(id, at)
 	}
 	for _, change := range promoted {
 		a.updateLocalDependents(change.instance, change.previous)
-	}
-	if !mayStart && service.memberCounts[current] > 0 {
-		outdatedRounds := service.outdatedRounds
-		for _, instance := range a.listInstances(id) {
-			if record := a.getRecord(instance); record.level == at && !record.isCharged {
-				a.evictMember(instance)
-			}
-		}
-		service.outdatedRounds = outdatedRounds
 	}
 	if service.memberCounts != previousCounts {
 		service.outdatedRounds |= allRounds &^ (2<<current - 1)
@@ -216,6 +211,21 @@ func (a *admittedSet) fillService(id region.ServiceID, at level, mayAdmit bool) 
 	if current <= lateRound {
 		a.updateServiceClass(id, lacksDependency)
 	}
+}
+
+// evictUnstarted is a part of fillService, which marks the rounds that it outdates.
+func (a *admittedSet) evictUnstarted(id region.ServiceID, at level) {
+	service := &a.byService[id]
+	if service.memberCounts[at.getRound()] == 0 {
+		return
+	}
+	outdatedRounds := service.outdatedRounds
+	for _, instance := range a.listInstances(id) {
+		if record := a.getRecord(instance); record.level == at && !record.isCharged {
+			a.evictMember(instance)
+		}
+	}
+	service.outdatedRounds = outdatedRounds
 }
 
 func (a *admittedSet) updateServiceClass(id region.ServiceID, lacksDependency bool) {

@@ -25,25 +25,6 @@ func (r *livenessRun) skipKnownStall(t *testing.T, missing []region.InstanceID) 
 	testsupport.ExpectKnownIssue(t, len(missing) > 0, r.describeInstances(missing))
 }
 
-var databaseAndRival = formatRack(100) + largeSurge + "\n  - {name: cache, start_watts: 20, run_watts: 20, machines: [m2]}"
-
-// The two runs are equal until cache starts, and cache is never stopped for power (SC3), so only one can recover.
-func TestKnownStallOfACrashLoopThatOutlastsReplaceAfter(t *testing.T) {
-	expectReadyInstances(t, inputs{manifest: databaseAndRival, durations: "db,0,1,always"}, "cache/0")
-	expectKnownStall(t, inputs{manifest: databaseAndRival, durations: "db,0,1,20"}, "db/0")
-}
-
-// The same holds for a machine that returns after replace_after (LP7).
-func TestKnownStallOfAMachineThatReturnsAfterReplaceAfter(t *testing.T) {
-	expectReadyInstances(t, inputs{manifest: "  replace_after: 1m" + databaseAndRival, boot: "m1,never"}, "cache/0")
-	expectKnownStall(t, inputs{manifest: "  replace_after: 1m" + databaseAndRival, boot: "m1,120"}, "db/0")
-}
-
-// Only a stop of cache, which is ready, would make room (SC3).
-func TestKnownStallOfARestartThatDoesNotFit(t *testing.T) {
-	expectKnownStall(t, inputs{manifest: databaseAndRival, faults: "{at: 5m, action: kill_instance, service: db}"}, "db/0")
-}
-
 // db may draw its start_watts (P2), and is not stopped for being overdue (SC3).
 func TestKnownStallBehindAHungStart(t *testing.T) {
 	expectKnownStall(t, inputs{manifest: databaseAndRival, durations: "db,0,never,0"}, "cache/0")

@@ -22,17 +22,6 @@ func TestLivenessWithAFaultInAnotherDomain(t *testing.T) {
 	searchLiveness(t, checkLivenessWithFaultElsewhere, *firstRegion, *regionCount/10)
 }
 
-// This is expected to fail. m2 is down for 53 s under a replace_after of 44 s, as in TestKnownStallOfAMachineThatReturnsAfterReplaceAfter.
-// Region 748103333 has the same cause.
-func TestKnownStallWithAFaultInAnotherDomain(t *testing.T) {
-	const seed = 3286
-	result := checkLivenessWithFaultElsewhere(seed)
-	if result.failure == "" {
-		t.Fatalf("region %d recovers; make this a regression test, and remove the known issue", seed)
-	}
-	t.Skip("known stall: ", result.failure)
-}
-
 // checkExpected requires the instances of the services for which isExpected holds. The budgets admit an order of all of them.
 func (g regionGenerator) checkExpected(seed uint64, played *scenario.Scenario, isExpected func(region.ServiceID) bool) livenessResult {
 	slices.SortStableFunc(played.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })

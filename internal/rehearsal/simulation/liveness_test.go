@@ -226,7 +226,7 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 }
 
 func TestRegionsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, firstNeededMemberRegion + 748_102_198, firstNeededMemberRegion + 900_082} {
+	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, 31_041_584, firstNeededMemberRegion + 748_102_198, firstNeededMemberRegion + 900_082} {
 		if result := checkLiveness(seed); result.failure != "" {
 			t.Errorf("region %d: %s", seed, result.failure)
 		}

@@ -41,8 +41,8 @@ var admissionMutations = []mutation{
 	},
 	{
 		regression, "member_outlasts_dependency", "scheduler/admitted_update.go",
-		"if !mayStart && service.memberCounts[current] > 0 {",
-		"if false {",
+		"if service.memberCounts[at.getRound()] == 0 {",
+		"if true {",
 		"scheduler.TestIncrementalUpdatesKeepTheInvariantAndOmitNothing",
 	},
 	{
