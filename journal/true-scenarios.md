@@ -40,3 +40,33 @@ Time reaches the model as ticks through the same pipe. The breakers are in the o
 
 The first version gave every leaf a recharge of up to 10% of its budget. The site then ran 5% over its rating, which trips after 120 s, and the recharge repeated after each trip: `true-region.yaml` never served (seed 1, 10 trips).
 The recharge below each parent is now at most the 2% that its breaker tolerates. It can rise once Lumen reads meters. For the same reason the reference still trips when its capacity falls, so its times with `power` are too long, and the ratios too low.
+
+## Results
+
+Simulated at a tenth of the full size, for at most 3 h, with a scheduler that has no window, observed edge or meter: `benchmarks/wrong_manifest.py --seeds 1 2 3 4 5`. `benchmarks/wrong_manifest.csv` has each run. None broke a promise.
+
+| errors | meet the target | serve | ratio where they do | services unserved, of 1,800 | trips | longest collapse, s | `true-region.yaml`, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `edges` | 0 of 5 | 0 | | 105 to 631 | 0 | | 1,716 to 3,052 |
+| `capacities` | 1 of 5 | 1 | 0.91 | 12 to 1,556 | 0 | 0 to 10,446 | 1,891 to 3,659 |
+| `power` | 0 of 5 | 1 | 1.05 | 12 to 1,800 | 2 to 10 | | 3,077 to 4,641, with 0 to 2 trips |
+| all | 0 of 5 | 0 | | 123 to 1,702 | 1 to 7 | 819 to 9,914 | 4,186 to 5,327, with 1 or 2 trips |
+
+12 services are on or behind hard cycles. With `edges`, the runs stall; in the one that was examined, on starts that `hang`. Where no collapse occurs, the limits of `true-region.yaml` can make it the slower one.
+
+At full size, seed 1, `true-region.yaml` serves after 3,435 s with `edges,capacities`, and after 5,045 s and 2 trips with all errors. `region.yaml` with all errors had 16,674 of 18,000 services unserved after 2 h, with 2 trips
+and a collapse of 4,384 s. That one run preceded the change for instances that start during a collapse.
+
+A drill of 16 machines with all errors and inline services, at speed 50, tripped at 680, 1,720, 2,709 and 3,805 s (real processes; the drill's log). Its simulation did at 672, 1,699, 2,684 and 3,768 s.
+
+## Cost
+
+Real CPU time of `lumen simulate`, on a host of 32 cores that other work overloaded.
+
+| run | CPU seconds |
+| --- | --- |
+| A tenth of the size without the new files: before the model; with it | 8.9, 10.5, 9.7; 9.1, 10.4, 10.3 |
+| Full size, `true-region.yaml` with `edges,capacities` | 139 |
+| Full size, `region.yaml` with `edges,capacities`, `wait` for `hang` and no collapses: 150,000 concurrent starts, 8,037 simulated seconds, 16.7M events | 309, of which the model took 31 |
+
+The scheduler is what makes runs with errors slow. With about 6,500 starts behind a dependency whose probes fail, `listDuePreemptions` took 60% of 57 CPU seconds, and preempted nothing. The undisturbed region takes 10 s.
