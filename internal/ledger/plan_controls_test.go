@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -154,6 +155,10 @@ func TestDecommissionedMachineIsNotFencedOnceItIsDeclaredAgain(t *testing.T) {
 	if l.GetMachine(m2).IsFenced {
 		t.Error("m2 is fenced, although it has only been silent")
 	}
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionStayOff, Target: target.Target{Kind: target.Machine, ID: uint32(m2)}, ObservedIndex: l.Index()}}})
+	l.applyWithReuse(formatMachines(1))
+	l.applyWithReuse(body)
+	l.expectDraw(0, 0)
 }
 
 func TestRenamedMachineIsChargedOnce(t *testing.T) {

@@ -42,7 +42,9 @@ func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
 	}
 	for _, id := range evidence.Decommissioned {
 		if s.AwaitsDecommissioning(id) {
+			isAttested := s.machines[id].IsFenced && !s.machines[id].MayBeLate
 			s.applyStayOff(&Control{Target: target.Target{Kind: target.Machine, ID: uint32(id)}})
+			s.updateMachine(id, func(machine *Machine) { machine.MayBeLate = !isAttested })
 		}
 	}
 }
@@ -54,11 +56,11 @@ func (s *State) AwaitsDecommissioning(id region.MachineID) bool {
 	return s.HasRules(Version4) && declared.IsRemoved && declared.IdleWatts > 0 && !machine.Status.IsConfirmed() && !machine.StaysOff && s.IsMachineIdle(id)
 }
 
-// endDecommissioning unfences the machines that next declares again. Their fence may rest on silence alone, which permits
+// endDecommissioning unfences the machines that next declares again, unless an operator has fenced them. Silence alone permits
 // no replacement under replace: after_fence (P3).
 func (s *State) endDecommissioning(next *plan.Plan) {
 	for id := range region.MachineID(len(s.machines)) {
-		if s.HasRules(Version4) && s.machines[id].StaysOff && s.plan.Machines[id].IsRemoved && !next.Machines[id].IsRemoved {
+		if s.HasRules(Version4) && s.machines[id].MayBeLate && s.plan.Machines[id].IsRemoved && !next.Machines[id].IsRemoved {
 			s.setStaysOff(id, false)
 			s.setFenced(id, false)
 		}
