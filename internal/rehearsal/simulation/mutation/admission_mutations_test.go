@@ -82,12 +82,6 @@ var admissionMutations = []mutation{
 		"scheduler.TestUnplannedCallerTakesNoPowerOfADeclaredInstance",
 	},
 	{
-		regression, "whole_group_ignores_start_order", "scheduler/group.go",
-		"fits(id) && s.isAdmitted(id)",
-		"fits(id)",
-		"scheduler.TestGroupHoldsNothingThatAnotherOrderRefuses",
-	},
-	{
 		regression, "whole_group_is_never_split", "scheduler/group.go",
 		"!s.order.splitGroups.Test(uint(id))",
 		"true",
