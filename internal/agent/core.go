@@ -46,6 +46,8 @@ type CoreConfig struct {
 	StoppedBootID      region.BootID
 	// AssumesCallers stands for a lumen wait that always waits for each declared gated instance.
 	AssumesCallers bool
+	// PacesLaunches is set if launches cost the machine CPU time. See launchPacer.
+	PacesLaunches bool
 	// Speed scales the durations of the manifest. 0 means 1.
 	Speed clock.Speed
 }
@@ -105,6 +107,7 @@ type Core struct {
 
 	loadedReplacements ReplacementSet
 	callers            callerTable
+	pacer              launchPacer
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -118,6 +121,7 @@ func NewCore(now clock.Instant, config CoreConfig) *Core {
 		config:  config,
 		view:    view,
 		grants:  map[region.InstanceID]localGrant{},
+		pacer:   launchPacer{isEnabled: config.PacesLaunches},
 		callers: callerTable{ids: map[region.InstanceID]string{}},
 	}
 	c.followViewPlan()
@@ -229,6 +233,7 @@ func (c *Core) acceptAcknowledgements(now clock.Instant, update *protocol.Update
 func (c *Core) acceptAssignment(now clock.Instant, assignment *protocol.Assignment) error {
 	c.assignment = new(*assignment)
 	c.assignment.Grants = slices.Clone(assignment.Grants) // takeLaunches removes those that it has handled
+	c.sortGrants(c.assignment.Grants)
 	c.followReplacements()
 	if assignment.Nonce != c.config.Nonce {
 		if c.registration != 0 && !assignment.IsFenced {
@@ -297,6 +302,7 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 // Flush returns the work that is due. Call it after each input and at the output's deadline.
 func (c *Core) Flush(now clock.Instant) Output {
 	var output Output
+	c.pacer.beginFlush(now)
 	if c.registration != 0 && !c.hasAdopted {
 		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
 	}
@@ -311,7 +317,7 @@ func (c *Core) Flush(now clock.Instant) Output {
 	if output.Request != nil {
 		c.addMachineState(output.Request)
 	}
-	output.Deadline = c.subscription.GetDeadline()
+	output.Deadline = c.pacer.endFlush(now, c.subscription.GetDeadline())
 	return output
 }
 
@@ -345,6 +351,9 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 			c.ReportState(now, region.InstanceState{Grant: grant, Phase: region.PhaseReturned})
 		case c.isOfActivePlan(grant) && !c.canLaunch(grant.Instance):
 		case c.isOfActivePlan(grant) && c.view.AreHardDependenciesReady(grant.Instance, c.config.Machine):
+			if !c.pacer.admitLaunch(now, c.isUrgent(grant)) {
+				continue
+			}
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 			c.grants[grant.Instance] = local
 			c.handleCaller(grant)
@@ -365,7 +374,9 @@ func (c *Core) addMachineState(request *protocol.Request) {
 			Machine: c.config.Machine, Registration: c.registration, Sequence: c.sequence, Instances: c.appendRestartRequests(c.listUnreportedStates()),
 			IsAtGate: c.isAtGate, Callers: c.callers.getUnacknowledged(),
 		}
-		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{Report: report, ViewIndex: c.getAttestedIndex(), StagedVersion: c.getStagedVersion()})
+		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{
+			Report: report, ViewIndex: c.getAttestedIndex(), StagedVersion: c.getStagedVersion(), HasLaunchBacklog: c.pacer.hasBacklog(),
+		})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{
 			Machine:       c.config.Machine,

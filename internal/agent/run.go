@@ -217,14 +217,15 @@ func (p *process) superviseAtAddress(ctx context.Context, files *datadir.PlanFil
 
 	var firstReadyTimes map[region.Grant]clock.Instant
 	var unreadyTimeouts map[region.Grant]time.Duration
-	if adopter, isReal := runner.(*supervisor.Supervisor); isReal {
+	adopter, isReal := runner.(*supervisor.Supervisor)
+	if isReal {
 		firstReadyTimes, unreadyTimeouts = adopter.GetFirstReadyTimes(), adopter.GetUnreadyTimeouts()
 	}
 	core := NewCore(clock.Now(), CoreConfig{
 		Plan: compiled, Machine: p.machine, BootID: p.BootID, Nonce: drawNonce(), Inventory: inventory, Recorder: p.Recorder,
 		Speed: p.Speed, FollowAllServices: p.FollowAllServices, HasPassedGate: gateOpen.isSet(p.Directory, p.BootID),
 		AssumesCallers: p.WaitDirectory == "", RecordsPreparations: p.RecordsStarts, FirstReadyTimes: firstReadyTimes,
-		HasOutlivedContact: p.loadLostContact(), StoppedBootID: p.loadStoppedBoot(), UnreadyTimeouts: unreadyTimeouts,
+		HasOutlivedContact: p.loadLostContact(), StoppedBootID: p.loadStoppedBoot(), UnreadyTimeouts: unreadyTimeouts, PacesLaunches: isReal,
 	})
 	p.pauses = pauseWatch{}
 	p.address = compiled.Machines[p.machine].Address

@@ -102,10 +102,12 @@ type FeedRequest struct {
 	ViewSource       uint32   `protobuf:"varint,160,opt,name=view_source,json=viewSource,proto3" json:"view_source,omitempty"`
 	PreviousSendTime int64    `protobuf:"varint,161,opt,name=previous_send_time,json=previousSendTime,proto3" json:"previous_send_time,omitempty"`
 	// By position in a relay's group, in units of 100 ms, without the trailing zeros.
-	OverdueTimes  []byte `protobuf:"bytes,162,opt,name=overdue_times,json=overdueTimes,proto3" json:"overdue_times,omitempty"`
-	ViewForm      uint32 `protobuf:"varint,14,opt,name=view_form,json=viewForm,proto3" json:"view_form,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverdueTimes []byte `protobuf:"bytes,162,opt,name=overdue_times,json=overdueTimes,proto3" json:"overdue_times,omitempty"`
+	ViewForm     uint32 `protobuf:"varint,14,opt,name=view_form,json=viewForm,proto3" json:"view_form,omitempty"`
+	// The positions among the reports of the machines with a launch backlog.
+	BacklogPositions []uint32 `protobuf:"varint,170,rep,packed,name=backlog_positions,json=backlogPositions,proto3" json:"backlog_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -283,6 +285,13 @@ func (x *FeedRequest) GetViewForm() uint32 {
 		return x.ViewForm
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetBacklogPositions() []uint32 {
+	if x != nil {
+		return x.BacklogPositions
+	}
+	return nil
 }
 
 // The part of a FeedRequest that outlives its replacement by a newer one.
@@ -1113,7 +1122,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xa7\x06\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xd5\x06\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -1142,7 +1151,8 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"viewSource\x12-\n" +
 	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\x12$\n" +
 	"\roverdue_times\x18\xa2\x01 \x01(\fR\foverdueTimes\x12\x1b\n" +
-	"\tview_form\x18\x0e \x01(\rR\bviewForm\"4\n" +
+	"\tview_form\x18\x0e \x01(\rR\bviewForm\x12,\n" +
+	"\x11backlog_positions\x18\xaa\x01 \x03(\rR\x10backlogPositions\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +

@@ -95,3 +95,9 @@ func (p *Plan) CountInstances() int {
 	}
 	return p.compact.ports.Len()
 }
+
+// IsBulkService reports whether a service has so many instances that its dependents wait for no particular one.
+func (p *Plan) IsBulkService(service region.ServiceID) bool {
+	const maxSmallServiceSize = 100
+	return p.CountServiceInstances(service) > min(maxSmallServiceSize, len(p.Machines))
+}

@@ -43,6 +43,7 @@ type Scheduler struct {
 
 	parking       parking
 	keptStarts    keptStarts
+	backlogs      bitset.BitSet // by machine; see SetLaunchBacklog
 	outdatedGates bitset.BitSet // by service; empty between entries
 
 	wave      wave

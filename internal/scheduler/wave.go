@@ -157,7 +157,7 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 		s.deferInstance(id)
 		return
 	}
-	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget || s.takesKeptStart(id) {
+	if rejection.Reason != ledger.ReasonNone && rejection.Reason != ledger.ReasonBudget || s.takesKeptStart(id) || s.awaitsBacklog(id) {
 		s.parkInstance(id, rejection.Reason)
 		s.wave.parkedCount++
 		return

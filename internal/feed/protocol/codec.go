@@ -43,6 +43,9 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 	for i := range r.Heartbeats {
 		message.ViewIndexes = append(message.ViewIndexes, uint64(r.Heartbeats[i].ViewIndex))
 		message.AgesMs = append(message.AgesMs, uint32(r.Heartbeats[i].Age.Milliseconds()))
+		if r.Heartbeats[i].HasLaunchBacklog {
+			message.BacklogPositions = append(message.BacklogPositions, uint32(i))
+		}
 		if version := r.Heartbeats[i].StagedVersion; version != 0 {
 			message.StagedVersions = append(append(message.StagedVersions, make([]uint32, i-len(message.StagedVersions))...), uint32(version))
 		}
@@ -64,6 +67,9 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 	if !column.HaveLength(len(reports), len(message.ViewIndexes), len(message.AgesMs)) {
 		return nil, fmt.Errorf("decode request: %d reports with %d view indexes and %d ages", len(reports), len(message.ViewIndexes), len(message.AgesMs))
 	}
+	if !column.AreBelow(message.BacklogPositions, len(reports)) {
+		return nil, fmt.Errorf("decode request: backlog_positions exceed its %d reports", len(reports))
+	}
 	request := &Request{
 		Probe:       Probe{region.Nonce(message.ProbeNonce), clock.Instant(message.ProbeSendTime)},
 		IsFromRelay: message.IsFromRelay, HasDiverged: message.HasDiverged, ViewSource: ViewSource(message.ViewSource),
@@ -84,6 +90,9 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 		if i < len(message.StagedVersions) {
 			request.Heartbeats[i].StagedVersion = plan.Version(message.StagedVersions[i])
 		}
+	}
+	for _, position := range message.BacklogPositions {
+		request.Heartbeats[position].HasLaunchBacklog = true
 	}
 	return request, nil
 }

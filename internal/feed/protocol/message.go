@@ -25,6 +25,8 @@ type Heartbeat struct {
 	Age time.Duration
 	// StagedVersion is that of a plan which the agent holds and its view has not reached, or 0.
 	StagedVersion plan.Version
+	// HasLaunchBacklog says that the agent needs over a second to launch the grants that it holds.
+	HasLaunchBacklog bool
 }
 
 // Probe identifies the moment at which one process sent a Request.

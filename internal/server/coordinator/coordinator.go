@@ -145,6 +145,9 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 		return
 	}
 	c.planChange.noteHeartbeat(now, heartbeat)
+	if c.scheduler != nil {
+		c.scheduler.SetLaunchBacklog(heartbeat.Machine, heartbeat.HasLaunchBacklog)
+	}
 	switch {
 	case !c.state.AcceptsReport(&heartbeat.Report):
 		c.liveness.noteHeard(heartbeat.Machine, heartbeat.ViewIndex)

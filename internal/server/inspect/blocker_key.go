@@ -25,6 +25,7 @@ const (
 	starting                        // service
 	replacing                       // service
 	machineLimits                   // none: those of all machines that are making progress
+	launchBacklogs                  // none: those of all machines
 	machineLimit                    // machine
 	serviceLimit                    // service
 	dependentLimit                  // service
@@ -195,6 +196,9 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 		return blockerKey{dependentLimit, d.hasStopped(&d.byDependency[rejection.Service]), uint32(rejection.Service)}
 	case ledger.ReasonBudget:
 		return d.findPowerBlocker(rejection.Domain, d.plan.GetService(id).StartWatts)
+	}
+	if d.capture.backlogs.Test(uint(placement.Machine)) && d.plan.IsBulkService(placement.Service) {
+		return blockerKey{kind: launchBacklogs}
 	}
 	if domain, isTight := d.findTightDomain(placement.Machine, func(found scheduler.DomainAdmission) bool { return found.IsTight }); isTight {
 		return blockerKey{reservation, d.hasStopped(&d.region), uint32(domain)}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/scheduler"
@@ -25,6 +27,7 @@ type Capture struct {
 	buffer     []ledger.Instance
 	admission  scheduler.Admission
 	losses     scheduler.Losses
+	backlogs   *bitset.BitSet // by machine
 }
 
 // NewCapture allocates and touches the memory for instanceCount instances. Call it without the lock.
@@ -39,7 +42,7 @@ func NewCapture(instanceCount int) *Capture {
 func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledger.State, planner *scheduler.Scheduler, tracker *ProgressTracker) {
 	c.now, c.elapsed = tracker.getTick(now), tracker.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.admission = state.Clone(c.buffer), planner.CaptureAdmission()
-	c.ledgerTime, c.losses = ledgerTime, planner.CaptureLosses(now)
+	c.ledgerTime, c.losses, c.backlogs = ledgerTime, planner.CaptureLosses(now), planner.CaptureLaunchBacklogs()
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)

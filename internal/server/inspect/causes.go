@@ -27,6 +27,7 @@ var causeRules = [blockerKindCount]causeRule{
 	preparing:           {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
 	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
 	machineLimits:       {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
+	launchBacklogs:      {client.CauseStartLimit, target.Region, describeAs("starts queue for machines whose agents lack CPU time, and launch slowly")},
 	machineLimit:        {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
 	serviceLimit:        {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
 	dependentLimit:      {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},

@@ -104,7 +104,7 @@ func (s *simulation) switchMachinePower(m *machine) {
 func (s *simulation) startAgent(m *machine) {
 	config := agent.CoreConfig{
 		Machine: m.id, BootID: m.bootID, Nonce: region.Nonce(s.random.Uint64() | 1),
-		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen, StoppedBootID: m.stoppedBootID,
+		FollowAllServices: s.random.drawChance(0.1), HasPassedGate: m.isGateOpen, StoppedBootID: m.stoppedBootID, PacesLaunches: true,
 		Inventory: s.adoptInstances(m), Recorder: func(event history.Event) {
 			s.recordEvent(event)
 			if event.Kind == history.RegistrationAccepted {
