@@ -5,9 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -16,13 +13,6 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cluster/hostrecord"
 )
-
-// agentGCPercent replaces Go's 100, which would double an agent's memory. Most of its heap is the
-// plan's columns, which the collector does not scan (journal/agent-memory.md).
-const agentGCPercent = 10
-
-// maxAgentProcessors bounds the collector's threads and the allocator's caches, which grow with the processors.
-const maxAgentProcessors = 4
 
 func newAgentCommand() *cobra.Command {
 	var config agent.Config
@@ -40,14 +30,9 @@ func newAgentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(agentGCPercent)
-			}
-			if os.Getenv("GOMAXPROCS") == "" {
-				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentProcessors))
-			}
 			return runOutsideInstances(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
+				go tuneRuntime(ctx)
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
 				}
