@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/network/pki"
@@ -77,7 +78,7 @@ func TestDirectoriesAreSelfContained(t *testing.T) {
 		requireNoError(t, err)
 		launches, err := directory.ReadLaunches(compiled)
 		requireNoError(t, err)
-		if difference := cmp.Diff(expected.launches, launches); difference != "" {
+		if difference := cmp.Diff(expected.launches, launches, cmpopts.EquateComparable(netip.Addr{})); difference != "" {
 			t.Errorf("launches of %v: %s", expected.identity, difference)
 		}
 	}
