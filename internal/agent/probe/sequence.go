@@ -43,7 +43,8 @@ type checkProgress struct {
 
 var unstartedCheck = checkProgress{delayEnd: clock.Never, successEnd: clock.Never}
 
-// Check runs one round. instance has the address and the port of the probes that declare none.
+// Check runs one round. instance has the address and the port of the probes that declare none. A probe that the end of ctx
+// interrupts changes no progress.
 func (s *Sequence) Check(ctx context.Context, instance netip.AddrPort, settings *manifest.Probe) error {
 	for len(s.checks) <= len(settings.Also) {
 		progress := checkProgress{hasPassed: s.History == WasReady}
@@ -68,7 +69,12 @@ func (s *Sequence) Check(ctx context.Context, instance netip.AddrPort, settings 
 			wasListening := progress.delayEnd != clock.Never
 			err := progress.awaitDelay(ctx, endpoint, check)
 			if err == nil && !isHeld {
-				err = progress.noteResult(checkOnce(ctx, endpoint, check), check, settings.FailureThreshold)
+				if err = checkOnce(ctx, endpoint, check); err == nil || ctx.Err() == nil {
+					err = progress.noteResult(err, check, settings.FailureThreshold)
+				}
+			}
+			if err != nil && ctx.Err() != nil {
+				return cmp.Or(failure, err)
 			}
 			// A closed port is the only sign of a restart. The other containers of a pod that is still starting keep their progress.
 			if failure = cmp.Or(failure, err); errors.Is(err, syscall.ECONNREFUSED) {

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -143,5 +144,23 @@ func TestDelaysEnd(t *testing.T) {
 	}
 	if elapsed := time.Since(startTime); elapsed < 2*delay {
 		t.Errorf("the probe passed after %v, expected at least %v", elapsed, 2*delay)
+	}
+}
+
+// A recheck cancels the round in progress.
+func TestCanceledRoundIsNoFailure(t *testing.T) {
+	pod := &podServer{}
+	pod.isReady.Store(true)
+	server := httptest.NewServer(pod)
+	defer server.Close()
+	silent := getEndpoint(listenOnLoopback(t))
+	canceledCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for history, options := range map[History]manifest.NetworkOptions{MayBeReady: {InitialDelay: time.Hour}, WasReady: {SuccessDuration: time.Hour}} {
+		sequence, settings := Sequence{History: history}, buildHTTPProbe("/ready", options)
+		for range settings.FailureThreshold {
+			expectResult(t, "the canceled round", "context canceled", sequence.Check(canceledCtx, silent, settings))
+		}
+		expectResult(t, fmt.Sprint("the next round with the history ", history), "<nil>", sequence.Check(t.Context(), getServerEndpoint(server), settings))
 	}
 }
