@@ -34,6 +34,7 @@ The region is serving and has the full size, and the agent follows 139,332 insta
 | 40,000 | 17,104 → 36 | 11,130 → 2,518 | 2,900,000 → 340 | 6,100 → 45 | 240 → 8 | 33 → 7,500 |
 
 The last column is the price: an agent whose clients watch every followed service pays more than before, once for each delta with a suspension.
+`BenchmarkLookup` in `discovery` is unchanged within its noise for large services, and about 25 ns slower for a small one, which is the view's mutex (the best of 8, in three alternating runs).
 
 ## Two builds
 

@@ -45,12 +45,28 @@ Simulated, `go test -v -run TestLateAgents ./internal/rehearsal/simulation/proto
 A relay now says in its updates that its timers keep being late, and agents avoid it for 2 minutes, as they do one that falls silent twice. The second rule covers a network that fails, and relays of `b72c9077`.
 Judging a relay by its round trips was not built: an agent cannot tell a late relay from its own full link, where more streams do harm.
 
+**With all three candidates late the group stays late:** pauses of up to 2 s delay the chain by 105 s, and longer ones suspend a healthy machine. If a fifth of the agents is late at random, that is 0.8% of the groups.
+Those agents could move to the leader. That was not built, because on a starved fleet it could send thousands there, and no fleet has measured that.
+
 ## Results
 
-Real, `field/01`, one run each on a 32-core AMD EPYC virtual machine beside other work.
+Real, one run for each row, at niceness 10 on 26 cores of an AMD EPYC virtual machine beside other work. The drill's agents run at a still lower priority, so on a loaded host
+lookups exceed the client's 500 ms, also in the control. `stale_view` is the failure that the coordination causes.
 
-| build | load average | real seconds after the control | failed lookups |
-| --- | ---: | ---: | ---: |
-| `b72c9077` | low | 57 | 4.27% |
-| Two sets alone | over 800 | 53 | 3.51% |
-| And no postponement | over 200 | -1 | 0.17% |
+| `field/01`: build | load average | real seconds after the control | failed lookups | of them `stale_view` | failed in the control |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `b72c9077` | not noted | 57 | 4.27% | 1,853 | 0.00% |
+| Two sets alone | 200 to 1,600 | 53 | 3.51% | 1,861 | 0.10% |
+| And the changes of the leader's waits | 200 to 1,600 | -1 | 0.17% | 34 | 0.03% |
+| All | 390 to 560 | 3 | 0.55% | 0 | 0.34% |
+| All | 80 to 110 | 1 | 0.07% | 0 | 0.00% |
+
+| `field/31`, with a fifth of the agents late: build | load average | real seconds after the control | failed lookups | of them `stale_view` | failed in the control |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Before late relays were avoided | 110 to 510 | 6.9 | 3.86% | 53 | 2.19% |
+| The same | 180 to 580 | 4.6 | 0.83% | 7 | 0.51% |
+| All | 40 to 110 | -1.7 | **0.12%** | 5 | 0.04% |
+
+**The last run misses the target of 0.1%.** No run had an idle host. It also counted 99 suspensions of healthy machines, which were not traced. That count includes a late agent whose pause ended just before its suspension was committed.
+
+The two sets gain nothing in these drills by themselves: they only make it safe to delete the postponement. The bounds on dials and the kept grants need starved agents and queued launches, which these drills lack, and were not measured alone.

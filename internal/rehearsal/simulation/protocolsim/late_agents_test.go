@@ -103,3 +103,10 @@ func TestLateAgentsDelayNoChainOnOtherMachines(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownGroupWithOnlyLateCandidatesIsLate(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	candidates := []region.MachineID{0, 5, 10}
+	delay := runChain(t, 1, candidates, 2*time.Second) - runChain(t, 1, candidates, 0)
+	testsupport.ExpectKnownIssue(t, delay > 5*time.Second, "three late relay candidates delay the chain by "+delay.String())
+}
