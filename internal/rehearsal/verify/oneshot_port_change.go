@@ -92,7 +92,7 @@ func (c *Checker) passCompletion(id region.InstanceID) {
 			continue
 		}
 		for _, record := range c.protocol.records[formerID] {
-			if record.isOpen(former.readyGeneration) {
+			if record.possible.end == endOfLog { // one that it has inherited keeps the generation of its process
 				record.certain, record.readySequence = indexRange{endOfLog, endOfLog}, 0
 				c.protocol.records[id] = append(c.protocol.records[id], record)
 			}
