@@ -113,7 +113,6 @@ func (s *State) applyActivation(activation *PlanActivation) {
 
 	s.dropCompletionsOfFormerTypes(next)
 	s.suspendReaddressedMachines(next)
-	s.endDecommissioning(next)
 	s.generation++
 	event := s.stampEvent(activation.Event)
 	if event.Action != SyncAction {

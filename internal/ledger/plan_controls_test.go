@@ -144,21 +144,19 @@ func TestRemovedMachineKeepsItsIdleWattsWhileItIsOn(t *testing.T) {
 }
 
 // P3
-func TestDecommissionedMachineIsNotFencedOnceItIsDeclaredAgain(t *testing.T) {
+func TestDecommissioningFencesNoInstanceOfAMachineThatIsDeclaredAgain(t *testing.T) {
 	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
 	l := newRunningLedger(t, body)
 	l.applyWithReuse(formatMachines(1))
 	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
 	l.applyBatch(Batch{PowerEvidence: PowerEvidence{Decommissioned: []region.MachineID{m2}}})
 	l.applyWithReuse(body)
-	l.expectDraw(0, 500)
-	if l.GetMachine(m2).IsFenced {
-		t.Error("m2 is fenced, although it has only been silent")
+	id := l.plan.Machines[m2].Instances[0]
+	wasFenced := l.IsInstanceFenced(id)
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionFence, Target: target.Target{Kind: target.Machine, ID: uint32(m2)}, ObservedIndex: l.Index()}}})
+	if wasFenced || !l.IsInstanceFenced(id) {
+		t.Errorf("IsInstanceFenced = %t and then %t, expected true only after lumen fence", wasFenced, l.IsInstanceFenced(id))
 	}
-	l.applyBatch(Batch{Controls: []Control{{Action: ActionStayOff, Target: target.Target{Kind: target.Machine, ID: uint32(m2)}, ObservedIndex: l.Index()}}})
-	l.applyWithReuse(formatMachines(1))
-	l.applyWithReuse(body)
-	l.expectDraw(0, 0)
 }
 
 func TestRenamedMachineIsChargedOnce(t *testing.T) {

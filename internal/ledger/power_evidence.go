@@ -42,9 +42,9 @@ func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
 	}
 	for _, id := range evidence.Decommissioned {
 		if s.AwaitsDecommissioning(id) {
-			isAttested := s.machines[id].IsFenced && !s.machines[id].MayBeLate
+			wasFenced := s.machines[id].IsFenced
 			s.applyStayOff(&Control{Target: target.Target{Kind: target.Machine, ID: uint32(id)}})
-			s.updateMachine(id, func(machine *Machine) { machine.MayBeLate = !isAttested })
+			s.updateMachine(id, func(machine *Machine) { machine.IsDecommissioned = !wasFenced })
 		}
 	}
 }
@@ -54,17 +54,6 @@ func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
 func (s *State) AwaitsDecommissioning(id region.MachineID) bool {
 	declared, machine := &s.plan.Machines[id], &s.machines[id]
 	return s.HasRules(Version4) && declared.IsRemoved && declared.IdleWatts > 0 && !machine.Status.IsConfirmed() && !machine.StaysOff && s.IsMachineIdle(id)
-}
-
-// endDecommissioning unfences the machines that next declares again, unless an operator has fenced them. Silence alone permits
-// no replacement under replace: after_fence (P3).
-func (s *State) endDecommissioning(next *plan.Plan) {
-	for id := range region.MachineID(len(s.machines)) {
-		if s.HasRules(Version4) && s.machines[id].MayBeLate && s.plan.Machines[id].IsRemoved && !next.Machines[id].IsRemoved {
-			s.setStaysOff(id, false)
-			s.setFenced(id, false)
-		}
-	}
 }
 
 // applyOffReadings records one event for all, so that a dark hall does not displace the operators' events.

@@ -2027,6 +2027,7 @@ type LedgerSnapshot_Machine struct {
 	Owner               uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	IsAtGate            bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
 	MayBeLate           bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
+	IsDecommissioned    bool                   `protobuf:"varint,157,opt,name=is_decommissioned,json=isDecommissioned,proto3" json:"is_decommissioned,omitempty"`
 	StaysOff            bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
 	IsUnpowered         bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
 	PresentBoot         *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
@@ -2149,6 +2150,13 @@ func (x *LedgerSnapshot_Machine) GetIsAtGate() bool {
 func (x *LedgerSnapshot_Machine) GetMayBeLate() bool {
 	if x != nil {
 		return x.MayBeLate
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetIsDecommissioned() bool {
+	if x != nil {
+		return x.IsDecommissioned
 	}
 	return false
 }
@@ -2368,7 +2376,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xd0\x13\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xfe\x13\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2417,7 +2425,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xfe\x05\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xac\x06\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -2433,7 +2441,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	" \x01(\rR\x05owner\x12\x1c\n" +
 	"\n" +
 	"is_at_gate\x18\v \x01(\bR\bisAtGate\x12\x1f\n" +
-	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1c\n" +
+	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12,\n" +
+	"\x11is_decommissioned\x18\x9d\x01 \x01(\bR\x10isDecommissioned\x12\x1c\n" +
 	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +

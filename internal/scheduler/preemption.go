@@ -101,7 +101,8 @@ func (s *Scheduler) listAnticipatedPreemptions(now clock.Instant, blockages *led
 	}
 	largestSurge := region.Milliwatts(-1)
 	for id := range region.InstanceID(len(s.instances)) {
-		if surge := getSurgeWatts(s.plan.GetService(id)); surge > largestSurge && !s.IsLeftOut(id) && s.state.MayAnticipate(id) && s.isInTightDomain(s.plan.Instances[id].Machine) {
+		if surge := getSurgeWatts(s.plan.GetService(id)); surge > largestSurge && !s.IsLeftOut(id) && s.state.MayAnticipate(id) &&
+			(s.order.postponed[id] || s.isInTightDomain(s.plan.Instances[id].Machine)) {
 			preemption.Beneficiary, largestSurge = id, surge
 		}
 	}

@@ -255,7 +255,7 @@ func (o *orderSearch) removeSafeStarts() {
 		for id := range o.listRemainingServices() {
 			previousCount, pending := len(o.moves), o.remaining[id].pending
 			switch {
-			case o.isAwaited(id):
+			case o.isAwaited(id), o.remaining[id].isWhole && o.remaining[id].startingCount > 0: // those starts may wait for the other members
 			case !o.startsAsGroup(id):
 				for index, start := range slices.Backward(pending) {
 					if !start.isRemoved && o.canBeLast(id, start, false) {

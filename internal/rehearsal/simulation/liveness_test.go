@@ -226,10 +226,13 @@ func TestLivenessWithADeadMachine(t *testing.T) {
 }
 
 func TestRegionsOfFormerStalls(t *testing.T) {
-	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, 31_041_584, firstNeededMemberRegion + 748_102_198, firstNeededMemberRegion + 900_082} {
+	for _, seed := range []uint64{3164, 2_047_286, 2_098_697, 31_041_584, firstNeededMemberRegion + 748_102_198, firstNeededMemberRegion + 900_082, firstNeededMemberRegion + 53_000_314} {
 		if result := checkLiveness(seed); result.failure != "" {
 			t.Errorf("region %d: %s", seed, result.failure)
 		}
+	}
+	if result := checkLivenessWithLoweredBudgets(53_001_764); result.failure != "" {
+		t.Errorf("an obstructing start is not preempted: %s", result.failure)
 	}
 	if result := checkLivenessWithDeadMachine(31_001_806); result.failure != "" {
 		t.Errorf("a group waits for its member on a lost machine: %s", result.failure)
