@@ -48,12 +48,32 @@ A removal without a remaining dependent cannot be wrong, so large regions need n
 - **The set is all that a budget changes.** The search for the bottleneck also visited every instance, for 75 ms at full size. It now keeps the sums that no budget changes.
 - **A ledger's release applies at once.** The ledger reports no change of a finished `oneshot`'s hold, so its dependents stayed out. A release now applies only to an idle instance.
 - **Without a set, a lost machine needs no pass.** A `start_together: all` group still waited for its member there, in about 1 of 1,000 regions with a dead machine.
+- **A set that keeps its invariant is right.** Two ready services counted as below `min_ready`, and one refusal outlasted its cause. A random test now compares each incremental update with a visit of all services.
 
 ## Results
 
 All are simulated, on a shared 32-core AMD EPYC host, against `b72c9077`.
 
 - Of 10,000 small regions with budgets up to 22 W below one order, 5,491 started completely before and 5,745 do now. None was lost.
+- 50,000 new regions of the liveness search have no stall (`-first-region 47000000`). An earlier 50,000 had one, and the variants found three more, all fixed.
+  Two stalls in 2,500 regions each remain, and `b72c9077` has both: `NeededMembers` 53,001,467, and `AFaultInAnotherDomain` 53,000,419.
+- `lumen simulate` at `--scale 0.1`: twelve profiles give the same `serving_seconds` to the millisecond. `unreliable` is 0.0 to 0.2% later on three seeds.
+  At full size it serves after 2,163 s either way, and its start orders raise the simulation's CPU time from 147 to 190 s.
+- `BenchmarkCapacityChange`, at full size in a shortage: a change of 1% takes 41 ms at the site and 29 ms at a leaf, with the pass that follows.
+
+`power-shortage` at `--scale 0.1`, before and now:
+
+| seed | unserved services | of priority 0 to 2 | ready instances | CPU seconds |
+| --- | ---: | ---: | ---: | ---: |
+| 1601 | 380, 371 | 0, 0 | 155,657, 155,933 | 35, 21 |
+| 1602 | 350, 342 | 0, 0 | 152,570, 155,389 | 38, 24 |
+| 1603 | 336, 327 | 0, 0 | 154,618, 154,810 | 39, 26 |
+| 1604 | 338, 322 | 0, 0 | 146,525, 146,163 | 35, 26 |
+| 1605 | 355, 336 | 2, 2 | 149,177, 152,908 | 36, 27 |
+
+The prototype's loss of 7 services of priority 0 to 2 did not recur, and was not diagnosed.
+
+The change removed 2,958 lines outside tests and added 2,681. The estimate of 400 new lines had no order after an exit, no incremental update and no replacements.
 
 ## What remains
 
