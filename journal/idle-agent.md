@@ -25,6 +25,18 @@ Real: `GOMAXPROCS=2 benchmarks/idle/run.py BUILD... --probes notify --machines 1
 
 An adopted instance is no child, so its check still reads `/proc`.
 
+## Each kind of probe
+
+The same with the default `GOMAXPROCS`, in one run. The bare probes are a C program that makes only their system calls.
+
+| % of a core | `notify` | `running` | `tcp` | `http` |
+| --- | ---: | ---: | ---: | ---: |
+| `b72c9077` | 0.780 | 0.807 | 1.144 | 1.828 |
+| Now; the median and the largest | 0.141, 0.153 | 0.136, 0.141 | 0.233, 0.251 | 0.386, 0.393 |
+| Bare probes | | | 0.075 | 0.098 |
+
+The target of 0.15% is missed with `tcp` and `http`: on this host an agent without them and the bare probes together exceed it.
+
 ## What did not pay
 
 | tried, with `tcp` probes | % of a core |
