@@ -24,8 +24,8 @@ Real, in QEMU under software emulation: 2 CPUs, 1 GiB, 200 disk operations a sec
 | `Nice=-20`, real-time I/O, a low OOM score, the used pages locked | 3 and 1 suspensions; 22 of 525 and 4 of 392 lookups failed | Threads were runnable in most samples: a weight gives a share, not a latency. A fault on code that had never run took 6 s. |
 | Also `SCHED_RR`, and all code locked | The OOM killer ended the agent | See below. |
 | Also `vfork` (chosen), after an upgrade from `b72c9077` with running instances | No suspension; 0 of 727 lookups failed, and the slowest took 0.8 s | Pressure of 98% for CPU, 99% for memory and 87% for I/O. The OOM killer ended 14 processes of instances. |
-| The same without an upgrade, two runs | 2 suspensions each; 12 of 517 and 22 of 404 failed | The machine's kernel logged a soft lockup of over 20 s in a process of an instance, and the sampler stood still too. `vm.compact_unevictable_allowed=0` in the second changed nothing. |
-| With half of the memory load | 2 suspensions; 35 of 561 failed | The same lockup, so it may be the emulator's. Its cause is unknown. |
+| The same without an upgrade, three runs | 2, 2 and 5 suspensions; 12 of 517, 22 of 404 and 45 of 301 failed | The machine's kernel logged a soft lockup of over 20 s in a process of an instance, and the sampler stood still too. `vm.compact_unevictable_allowed=0` in the second changed nothing. |
+| With half of the memory load | 2 suspensions; 35 of 561 failed | The same lockup. Its cause is unknown: it may be the emulator, but the two runs of `b72c9077` logged none. |
 | Three runs beside other heavy work on the host | 1, 2 and 4 suspensions; 4 of 357, 14 of 360 and 32 of 330 failed | In the two with the sampler, it stood still for up to 4 s without memory pressure. |
 | With 1 busy loop for each instance instead of 8 | No suspension; 0 of 746 failed. `b72c9077`: suspended, and 35 of 35 failed. | Pressure of 97%, 84% and 95%, and 15 processes ended. |
 
