@@ -234,6 +234,9 @@ func TestRegionsOfFormerStalls(t *testing.T) {
 	if result := checkLivenessWithLoweredBudgets(53_001_764); result.failure != "" {
 		t.Errorf("an obstructing start is not preempted: %s", result.failure)
 	}
+	if result := checkLivenessWithDeadMachine(53_004_008); result.failure != "" {
+		t.Errorf("a machine takes no replacement after the end of its reboot loop: %s", result.failure)
+	}
 	if result := checkLivenessWithDeadMachine(31_001_806); result.failure != "" {
 		t.Errorf("a group waits for its member on a lost machine: %s", result.failure)
 	}

@@ -21,8 +21,22 @@ func (s *simulator) getReceiver() *coordinator.Coordinator {
 	return s.cluster.primary
 }
 
+// requestTimeBatch stands for a ledger node's batch of each minute, where that matters: a reboot loop ends by the ledger time.
+func (s *simulator) requestTimeBatch() {
+	state := s.cluster.primary.State()
+	if s.now.Sub(0)-state.Time() < time.Minute {
+		return
+	}
+	for id := range region.MachineID(len(state.Plan().Machines)) {
+		if state.IsInRebootLoop(id) {
+			s.cluster.primary.RequestBatch()
+		}
+	}
+}
+
 func (s *simulator) proposeBatch() {
 	c := &s.cluster
+	s.requestTimeBatch()
 	if batch := c.primary.ProposeBatch(s.now); batch != nil {
 		c.inFlight, batch.Time = batch, s.now.Sub(0)
 		s.scheduleEvent(s.drawDelay(s.config.Network.Commit)+s.computeSyncDelay(), func() {
