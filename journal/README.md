@@ -62,6 +62,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Launches that block](launch-isolation.md)
 - [A launch is the agent's last check](last-check.md)
 - [The cost of a launch](launch-cost.md)
+- [Back-pressure on launches](back-pressure.md)
 - [What must outlive the agent: the state holder](state-holder.md)
 - [Adopting external instances](external-adoption.md)
 - [Real services, and their users](real-services.md)
