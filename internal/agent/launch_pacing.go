@@ -39,6 +39,8 @@ type launchPacer struct {
 	burstCount   int
 	isFirstBurst bool
 	queuedCount  int // of the grants that wait only for the pacer
+	// If a bulk grant has waited during one burst, the next owes it a launch, so that urgent ones cannot starve it.
+	isBulkWaiting, owesBulkLaunch bool
 }
 
 // beginFlush samples the lateness if the deadline of the last output has passed.
@@ -77,11 +79,16 @@ func (p *launchPacer) admitLaunch(now clock.Instant, isUrgent bool) bool {
 	case !p.isEnabled:
 	case now >= p.getBurstEnd():
 		p.burstTime, p.burstCount, p.isFirstBurst = now, 1, now.Sub(p.burstTime) > time.Second
-	case isUrgent && p.burstCount < maxUrgentBurst:
+		p.owesBulkLaunch = p.isBulkWaiting
+	case isUrgent && p.burstCount < maxUrgentBurst, !isUrgent && p.owesBulkLaunch:
 		p.burstCount++
 	default:
 		p.queuedCount++
+		p.isBulkWaiting = p.isBulkWaiting || !isUrgent
 		return false
+	}
+	if !isUrgent {
+		p.isBulkWaiting, p.owesBulkLaunch = false, false
 	}
 	return true
 }

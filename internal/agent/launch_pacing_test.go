@@ -92,3 +92,21 @@ func TestLateAgentSpacesBulkLaunchesAndReportsTheBacklog(t *testing.T) {
 		t.Errorf("the stopped grant has phase %v and the backlog is %t, expected %v and false", phase, a.hasBacklog, region.PhaseReturned)
 	}
 }
+
+// Crash loops of small services can supply an urgent grant for each interval.
+func TestUrgentLaunchesDelayABulkLaunchForABoundedTime(t *testing.T) {
+	const lateness = 300 * time.Millisecond
+	a := newPacedAgent(t)
+	a.runFor(5*time.Second, lateness)
+	a.addGrants(8, 0)
+	for range 100 {
+		a.runFor(1, lateness)
+		if restarted := &a.assignment.Grants[0]; a.grants[8].Generation == restarted.Generation {
+			a.ReportState(a.now, region.InstanceState{Grant: *restarted, Phase: region.PhaseExited})
+			restarted.Generation++
+		}
+	}
+	if !slices.Contains(a.launched, 0) {
+		t.Errorf("launched %v after %v, expected the bulk instance 0 among them", a.launched, a.now.Sub(0))
+	}
+}
