@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestLivenessWithABrokenService(t *testing.T) {
@@ -20,6 +21,12 @@ func TestLivenessWithABrokenService(t *testing.T) {
 
 func TestLivenessWithAFaultInAnotherDomain(t *testing.T) {
 	searchLiveness(t, checkLivenessWithFaultElsewhere, *firstRegion, *regionCount/10)
+}
+
+// m2 is down for 53 s under a replace_after of 44 s, in a domain without room for a restart.
+func TestKnownStallWithAFaultInAnotherDomain(t *testing.T) {
+	failure := checkLivenessWithFaultElsewhere(3286).failure
+	testsupport.ExpectKnownIssue(t, failure != "", failure)
 }
 
 // checkExpected requires the instances of the services for which isExpected holds. The budgets admit an order of all of them.
