@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -53,9 +54,8 @@ func (p *Successor) takeState(current records) *State {
 	for _, id := range p.Missed.Statuses {
 		s.accountMachine(id, -1)
 	}
-	lowered := slices.Concat(s.ListLoweredServices(), current.ListLoweredServices())
 	s.records = current
-	for _, id := range lowered {
+	for _, id := range p.Missed.MinReadies {
 		s.deriveMinReady(id)
 	}
 	for _, id := range p.Missed.Statuses {
@@ -76,6 +76,9 @@ func (s *State) ListChangesSince(copied *State) *Changes { return copied.compare
 // compareRecords lists each machine and instance at most once. A changed machine changes all its instances.
 func (s *State) compareRecords(current records) *Changes {
 	changes := &Changes{BudgetChanged: !slices.Equal(s.budgets, current.budgets)}
+	if !maps.Equal(s.lowered, current.lowered) {
+		changes.MinReadies = slices.Concat(s.ListLoweredServices(), current.ListLoweredServices())
+	}
 	hasChanged := make([]bool, len(s.instances))
 	for i, former := range s.machines {
 		id, machine := region.MachineID(i), &current.machines[i]
@@ -96,7 +99,8 @@ func (s *State) compareRecords(current records) *Changes {
 		}
 	}
 	for id, former := range s.instances {
-		if hasChanged[id] || former != current.instances[id] || s.GetPreparation(region.InstanceID(id)) != current.GetPreparation(region.InstanceID(id)) {
+		if hasChanged[id] || former != current.instances[id] || s.GetPreparation(region.InstanceID(id)) != current.GetPreparation(region.InstanceID(id)) ||
+			s.stopRecords.isPowerReleased(region.InstanceID(id)) != current.stopRecords.isPowerReleased(region.InstanceID(id)) {
 			changes.Instances = append(changes.Instances, region.InstanceID(id))
 		}
 	}

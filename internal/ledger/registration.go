@@ -79,6 +79,7 @@ func (s *State) applyRegistration(registration *Registration) {
 		if rebooted {
 			s.setInstance(id, Instance{Generation: s.GetInstance(id).Generation})
 			s.setPreparation(id, PreparationPending)
+			s.setStopFlag(&s.stopRecords.awaitsBootGrant, id, s.HasRules(Version4) && s.GetInstance(id).Generation != 0)
 		}
 		s.rebindInstance(id, inventory[id])
 		s.applyRemovalStop(id)

@@ -26,6 +26,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	copied.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
 	copied.stopRecords.released = slices.Clone(s.stopRecords.released)
+	copied.stopRecords.awaitsBootGrant = slices.Clone(s.stopRecords.awaitsBootGrant)
 	return &Snapshot{copied}
 }
 

@@ -220,6 +220,7 @@ func (s *State) setInstance(id region.InstanceID, updated Instance) {
 	s.account(id, +1)
 	if previous.Phase != updated.Phase {
 		s.skipPreparation(id)
+		s.setStopFlag(&s.stopRecords.awaitsBootGrant, id, false)
 	}
 
 	if placement := s.plan.Instances[id]; placement.IsRemoved { // it may have released a port, a start limit or power

@@ -20,6 +20,7 @@ type stopRecords struct {
 	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
 	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
 	released        []bool             // by instance: the last ActionStop of it had ReleasesPower. A missing row is false.
+	awaitsBootGrant []bool             // by instance: its latest grant precedes the present boot of its machine. A missing row is false.
 }
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
@@ -49,14 +50,26 @@ func (s *State) HasReleasedPower(id region.InstanceID) bool {
 }
 
 func (r *stopRecords) isPowerReleased(id region.InstanceID) bool {
-	return int(id) < len(r.released) && r.released[id]
+	return getStopFlag(r.released, id)
 }
 
-// setReleased ignores a replacement, which keeps no power through a stop.
 func (r *records) setPowerReleased(id region.InstanceID, isReleased bool) {
-	if stops := &r.stopRecords; !id.IsReplacement() && stops.isPowerReleased(id) != isReleased {
-		stops.released = append(stops.released, make([]bool, len(r.instances)-len(stops.released))...)
-		stops.released[id] = isReleased
+	r.setStopFlag(&r.stopRecords.released, id, isReleased)
+}
+
+// HasGrantInBoot reports whether an instance has had a grant since its machine booted, so that a stop or an exit leaves it
+// power to keep. A boot that was registered before Version4 also counts the grants of earlier ones.
+func (s *State) HasGrantInBoot(id region.InstanceID) bool {
+	return s.GetInstance(id).Generation != 0 && !getStopFlag(s.stopRecords.awaitsBootGrant, id)
+}
+
+func getStopFlag(flags []bool, id region.InstanceID) bool { return int(id) < len(flags) && flags[id] }
+
+// setStopFlag ignores a replacement, which keeps no power through a stop.
+func (r *records) setStopFlag(flags *[]bool, id region.InstanceID, isSet bool) {
+	if !id.IsReplacement() && getStopFlag(*flags, id) != isSet {
+		*flags = append(*flags, make([]bool, len(r.instances)-len(*flags))...)
+		(*flags)[id] = isSet
 	}
 }
 
@@ -212,6 +225,7 @@ func (s *State) carryStops(next *plan.Plan, carried *records, reused []region.In
 	}
 	carried.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
 	carried.stopRecords.released = slices.Clone(s.stopRecords.released)
+	carried.stopRecords.awaitsBootGrant = slices.Clone(s.stopRecords.awaitsBootGrant)
 	hasNoOrder, isMoved := map[region.InstanceID]bool{}, map[region.InstanceID]bool{}
 	for _, id := range reused {
 		hasNoOrder[id] = true
@@ -309,10 +323,13 @@ func (s *State) migrateControls() {
 }
 
 func (r *stopRecords) encode() *lumenpb.StopRecords {
-	if r.instanceIndexes == nil && r.released == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
+	if r.instanceIndexes == nil && r.released == nil && r.awaitsBootGrant == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
 		return nil
 	}
-	return &lumenpb.StopRecords{InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex), Released: r.released}
+	return &lumenpb.StopRecords{
+		InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex),
+		Released: r.released, AwaitsBootGrant: r.awaitsBootGrant,
+	}
 }
 
 func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
@@ -320,6 +337,6 @@ func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
 	if indexes := message.GetInstanceIndexes(); len(indexes) > 0 {
 		decoded.instanceIndexes = column.Convert[region.LedgerIndex](indexes)
 	}
-	decoded.released = message.GetReleased()
+	decoded.released, decoded.awaitsBootGrant = message.GetReleased(), message.GetAwaitsBootGrant()
 	return decoded
 }

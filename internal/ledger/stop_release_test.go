@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
@@ -33,4 +34,27 @@ func TestReleaseOfPowerLastsAsLongAsItsStop(t *testing.T) {
 			t.Errorf("step %d: HasReleasedPower(db/0) = %t after a snapshot, expected %t", index, actual, step.expected)
 		}
 	}
+}
+
+func TestGrantInBootEndsWithTheBoot(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	expectGrantInBoot := func(step string, expected bool) {
+		t.Helper()
+		restored, err := RestoreState(l.plan, l.CaptureSnapshot().Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := restored.HasGrantInBoot(0); actual != expected {
+			t.Errorf("after %s and a snapshot, HasGrantInBoot(db/0) = %t, expected %t", step, actual, expected)
+		}
+	}
+	expectGrantInBoot("the first boot", false)
+	l.startInstance("db/0")
+	l.reportPhase("db/0", region.PhaseExitedAfterReady)
+	expectGrantInBoot("an exit", true)
+	l.rebootMachines(m1)
+	expectGrantInBoot("a reboot", false)
+	l.raiseGeneration()
+	l.startInstance("db/0")
+	expectGrantInBoot("another grant", true)
 }

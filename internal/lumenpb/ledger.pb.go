@@ -1480,7 +1480,8 @@ type StopRecords struct {
 	InstanceIndexes []uint64               `protobuf:"varint,1,rep,packed,name=instance_indexes,json=instanceIndexes,proto3" json:"instance_indexes,omitempty"` // by instance, or empty
 	RegionIndex     uint64                 `protobuf:"varint,2,opt,name=region_index,json=regionIndex,proto3" json:"region_index,omitempty"`
 	ExpiryIndex     uint64                 `protobuf:"varint,3,opt,name=expiry_index,json=expiryIndex,proto3" json:"expiry_index,omitempty"`
-	Released        []bool                 `protobuf:"varint,11,rep,packed,name=released,proto3" json:"released,omitempty"` // by instance, or empty
+	Released        []bool                 `protobuf:"varint,11,rep,packed,name=released,proto3" json:"released,omitempty"`                                        // by instance, or empty
+	AwaitsBootGrant []bool                 `protobuf:"varint,12,rep,packed,name=awaits_boot_grant,json=awaitsBootGrant,proto3" json:"awaits_boot_grant,omitempty"` // by instance, or empty
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1539,6 +1540,13 @@ func (x *StopRecords) GetExpiryIndex() uint64 {
 func (x *StopRecords) GetReleased() []bool {
 	if x != nil {
 		return x.Released
+	}
+	return nil
+}
+
+func (x *StopRecords) GetAwaitsBootGrant() []bool {
+	if x != nil {
+		return x.AwaitsBootGrant
 	}
 	return nil
 }
@@ -2366,12 +2374,13 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x12has_earlier_losses\x18\xcb\x02 \x01(\bR\x10hasEarlierLosses\x12/\n" +
 	"\x13recovery_loss_index\x18\xcc\x02 \x01(\x04R\x11recoveryLossIndex\x12/\n" +
 	"\x13former_outage_index\x18\xcd\x02 \x01(\x04R\x11formerOutageIndex\x12-\n" +
-	"\x12former_outage_time\x18\xce\x02 \x01(\x03R\x10formerOutageTime\"\xa0\x01\n" +
+	"\x12former_outage_time\x18\xce\x02 \x01(\x03R\x10formerOutageTime\"\xcc\x01\n" +
 	"\vStopRecords\x12)\n" +
 	"\x10instance_indexes\x18\x01 \x03(\x04R\x0finstanceIndexes\x12!\n" +
 	"\fregion_index\x18\x02 \x01(\x04R\vregionIndex\x12!\n" +
 	"\fexpiry_index\x18\x03 \x01(\x04R\vexpiryIndex\x12\x1a\n" +
-	"\breleased\x18\v \x03(\bR\breleasedJ\x04\b\n" +
+	"\breleased\x18\v \x03(\bR\breleased\x12*\n" +
+	"\x11awaits_boot_grant\x18\f \x03(\bR\x0fawaitsBootGrantJ\x04\b\n" +
 	"\x10\v\"c\n" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +

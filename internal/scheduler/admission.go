@@ -100,7 +100,7 @@ func (s *admissionState) judgeAdmission(id region.InstanceID) admissionInput {
 	machine := s.state.GetMachine(placement.Machine)
 	input := admissionInput{
 		isCharged:   record.Phase != region.PhaseIdle && !machine.IsUnpowered && (record.Phase != region.PhaseStarting || !s.blockedStarts[id]),
-		isStopped:   record.IsHeld() && record.Generation != 0,
+		isStopped:   record.IsHeld() && s.state.HasGrantInBoot(id),
 		isConfirmed: s.state.ReadySet().IsConfirmed(placement.Machine),
 		isLost:      s.yield.machines.Test(uint(placement.Machine)),
 	}
@@ -226,6 +226,7 @@ func (s *admissionState) limitDomains(domains []region.DomainID) {
 	s.updateCapacities()
 	if isFirst {
 		s.admitted.admitStoppedInstances()
+		s.admitted.admitExitedInstances()
 	}
 }
 

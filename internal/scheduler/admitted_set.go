@@ -107,7 +107,7 @@ func (l level) getClass() admissionClass {
 type admissionInput struct {
 	class       admissionClass
 	isCharged   bool // it draws its steady watts, and no preemption can free them
-	isStopped   bool // a stop order holds it, and it has had a grant
+	isStopped   bool // a stop order holds it, and it has had a grant in this boot
 	isConfirmed bool // its machine is
 	isLost      bool // its machine is in yield.machines
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -58,14 +59,28 @@ func (a *admittedSet) isTight(load *domainLoad) bool {
 
 // admitStoppedInstances precedes the first update. A stopped instance that has run was a member of the set that this one replaces.
 func (a *admittedSet) admitStoppedInstances() {
+	a.readmitInstances(func(id region.InstanceID) bool { return a.records[id].isStopped })
+}
+
+// admitExitedInstances follows admitStoppedInstances, and restores the incumbents of the set that this one replaces.
+func (a *admittedSet) admitExitedInstances() {
+	a.readmitInstances(func(id region.InstanceID) bool {
+		record := &a.records[id]
+		return !record.isStopped && record.isConfirmed && a.state.HasRules(ledger.Version4) && a.state.HasGrantInBoot(id) &&
+			a.hasLocalDependencies(a.plan.Instances[id], classLive)
+	})
+}
+
+// readmitInstances admits the selected instances whose steady draw fits, by priority.
+func (a *admittedSet) readmitInstances(isSelected func(region.InstanceID) bool) {
 	for priority, services := range a.fillOrder {
 		for _, service := range services {
 			for _, id := range a.plan.Services[service].Instances {
 				isFull := func(domain region.DomainID) bool {
 					return a.isLimited(domain) && a.loads[domain].getFreeWatts(leftoverLevel) < a.plan.Services[service].GetSteadyWatts()
 				}
-				if record := &a.records[id]; record.isStopped && record.isLeftOut() && !slices.ContainsFunc(a.plan.GetDomainPath(a.plan.Instances[id].Machine), isFull) {
-					a.setLevel(id, getLevel(priority, wholeRound))
+				if record := &a.records[id]; record.isLeftOut() && isSelected(id) && !slices.ContainsFunc(a.plan.GetDomainPath(a.plan.Instances[id].Machine), isFull) {
+					a.setRecord(id, admissionRecord{record.admissionInput, getLevel(priority, wholeRound), !record.isStopped})
 				}
 			}
 		}
@@ -301,8 +316,13 @@ func (a *admittedSet) promoteInstances(id region.ServiceID, at level, mayStart b
 // canAdmit adds the domain that is too full for an instance to refused.
 func (a *admittedSet) canAdmit(id region.InstanceID, at level, refused *refusal) bool {
 	record, placement := a.getRecord(id), a.getPlacement(id)
+	service := &a.plan.Services[placement.Service]
 	for _, domain := range a.plan.GetDomainPath(placement.Machine) {
-		if load := a.loads[domain]; load != nil && !record.isPinned() && (slices.Contains(refused.domains, domain) || !load.fitsInstances(placement.Service, at, 1)) {
+		load := a.loads[domain]
+		if load == nil || record.isPinned() || record.isIncumbent && service.GetSteadyWatts() <= load.getFreeWatts(at) && service.StartWatts <= load.headroom {
+			continue
+		}
+		if slices.Contains(refused.domains, domain) || !load.fitsInstances(placement.Service, at, 1) {
 			refused.addDomain(domain)
 			return false
 		}

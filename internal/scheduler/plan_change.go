@@ -12,7 +12,7 @@ func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *l
 	s.replacer.trial = state.NewTrial()
 	// A soft_timeout counts from the activation at the earliest. ModeChanged has every gate and soft timer checked again.
 	s.softEdges.stopTimers()
-	changes := &ledger.Changes{Fences: missed.Fences, Unpowered: missed.Unpowered, BudgetChanged: missed.BudgetChanged, ModeChanged: true}
+	changes := &ledger.Changes{Fences: missed.Fences, Unpowered: missed.Unpowered, MinReadies: missed.MinReadies, BudgetChanged: missed.BudgetChanged, ModeChanged: true}
 	for _, id := range missed.Instances {
 		if !s.plan.Instances[id].IsRemoved {
 			s.instances[id].hasOverdueTimer = false // it may be that of an earlier grant

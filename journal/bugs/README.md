@@ -361,6 +361,10 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A reserve on a fenced machine ended that of another stopped instance](scheduler-114-reserve-on-fenced-machine-ends-another.md)
 - [A service was left out beside a group, although an order fit](scheduler-100-group-surge-leaves-out-service.md)
 - [An ended stop reserve returned and cancelled another](scheduler-115-ended-reserve-returns.md)
+- [A stopped instance that had not run since the outage kept priority 0 from starting](scheduler-stop-keeps-power-of-earlier-boot.md)
+- [A plan change left out an instance that had just exited](scheduler-new-set-forgets-exited-instance.md)
+- [A release or a lowered `min_ready` during a plan change had no effect](scheduler-new-scheduler-misses-controls.md)
+- [Restarts of small services kept a late agent from launching a bulk grant](agent-urgent-launches-starve-bulk.md)
 - [A rollback did not end the stop that it required](plans-110-rollback-across-port-change-keeps-stop.md)
 - [A static pod without a host port lost its probe](connectors-110-static-pod-loses-its-probe.md)
 - [An entry of the base file lost the probe of its own pod](connectors-111-override-loses-its-probe.md)

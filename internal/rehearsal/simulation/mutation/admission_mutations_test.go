@@ -58,6 +58,24 @@ var admissionMutations = []mutation{
 		"scheduler.TestReturnOfALostMachineLeavesAnotherStoppedInstanceItsRunWatts",
 	},
 	{
+		regression, "new_set_forgets_exits", "scheduler/admission.go",
+		"s.admitted.admitExitedInstances()",
+		"",
+		"scheduler.TestExitedInstanceRestartsWithoutRoomForTheRestartOfAnother",
+	},
+	{
+		regression, "stop_keeps_power_of_earlier_boot", "scheduler/admission.go",
+		"s.state.HasGrantInBoot(id)",
+		"record.Generation != 0",
+		"scheduler.TestStopKeepsNoPowerForAGrantOfAnEarlierBoot",
+	},
+	{
+		regression, "new_scheduler_misses_release", "ledger/plan_successor.go",
+		"!= current.stopRecords.isPowerReleased(",
+		"!= s.stopRecords.isPowerReleased(",
+		"scheduler.TestNewSchedulerFollowsTheControlsThatItHasMissed",
+	},
+	{
 		regression, "automatic_fence_excludes", "scheduler/admission.go",
 		"machine.IsFenced && !machine.MayBeLate",
 		"machine.IsFenced",
