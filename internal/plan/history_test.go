@@ -39,6 +39,7 @@ type planHistory struct {
 	generation      region.Generation
 
 	versions      []*plan.Plan
+	expiredCount  int // of the first versions, which only a rollback to them reads
 	lastSuccessor *plan.Successor
 	stores        [hostCount]*instancedir.Store
 	storePlans    [hostCount]*plan.Plan
@@ -102,6 +103,10 @@ func (h *planHistory) compileManifest(placements string) *plan.Plan {
 func (h *planHistory) tryChange(change func(*plan.Successor)) error {
 	successor := plan.NewSuccessor(h.getActive(), 1)
 	successor.NoteProcesses(func(id region.InstanceID) bool { return slices.Contains(h.running, id) }, func(_, former region.InstanceID) bool { return slices.Contains(h.running, former) })
+	successor.NoteEarlierPlans(func(yield func(*plan.Plan) bool) {
+		for index := len(h.versions) - 2; index >= h.expiredCount && yield(h.versions[index]); index-- {
+		}
+	})
 	h.generation++
 	successor.ReclaimRows(h.generation, func(region.InstanceID) bool { return h.reclaimsRows })
 	successor.ReclaimMachines(isAnyMachine)

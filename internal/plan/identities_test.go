@@ -9,6 +9,7 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func newHistory(t *testing.T, manifests ...string) *planHistory {
@@ -236,4 +237,39 @@ func TestWipedInstanceTakesNoDirectoryOfAForgottenSibling(t *testing.T) {
 	h.requireSuccess(os.RemoveAll(filepath.Join(h.getHostDirectory(1), "db-5-1")))
 	h.applyManifests("m1:5")
 	h.expectDirectories("m1-5-1")
+}
+
+// The instance of db-6-0 has port 5 last, after that of db-5-0 was removed.
+func TestForgottenInstanceFindsTheLastDirectoryOfItsPort(t *testing.T) {
+	h := newHistory(t, "m1:5 m1:6", "m1:6", "m1:6 m2:5", "m1:5 m2:5", "m2:5", "m2:5 m3:5 m3:6")
+	h.expectNoRows(1)
+	h.applyManifests("m2:5 m3:5 m3:6 m1:5")
+	h.expectDirectories("m2-5-0 m3-5-0 m3-6-0 m1-6-0")
+}
+
+// The second port has the lower row, which is reused first.
+func TestInstanceFindsItsDirectoryWhenOnlyItsLastRowWasReused(t *testing.T) {
+	for _, id := range []string{"", "#a"} {
+		h := newHistory(t, "m0:5 m1:5"+id, "m1:5"+id, "m1:6"+id, "", "m2:5")
+		h.applyManifests("m2:5 m1:6" + id)
+		h.expectDirectories("m2-5-0 m1-5-0")
+	}
+}
+
+func TestKnownNewDataAlsoCoversALaterLossOfTheIdentity(t *testing.T) {
+	h := newHistory(t, "m1:5")
+	h.requireSuccess(h.tryMove(0, "m2:5", region.ChoiceNewData))
+	h.requireSuccess(os.Remove(filepath.Join(h.getHostDirectory(2), "db-5-0", "identity")))
+	h.applyManifests("m2:5")
+	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+}
+
+func TestKnownUndeclaredRenameWithAnotherAddressAndPortStartsEmpty(t *testing.T) {
+	h := newHistory(t, "m1:5 m2:5")
+	h.usesRenamedFrom, h.renameCounts = true, [hostCount]int{1: 1}
+	declared := h.compileManifest("m1:6 m2:5").WithoutUIDs()
+	declared, err := plan.Decode(declared.Encode()) // that format has no renamed_from
+	h.requireSuccess(err)
+	h.changePlan(func(s *plan.Successor) { s.Declare(declared, true) })
+	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
 }

@@ -64,6 +64,23 @@ func (p *Plan) FormatDirectoryName(id region.InstanceID) string {
 	return fmt.Sprintf("%s-%d-%d", strings.ToLower(p.Services[row.Service].Name), row.Port, slices.Index(slices.Sorted(slices.Values(p.listDuplicates(row))), owner))
 }
 
+// hasPassedRow reports whether a row of a version without UIDs has since got another directory, and so stands for another instance.
+func (p *Plan) hasPassedRow(earlier *Plan, id region.InstanceID) bool {
+	owner, formerOwner := p.GetDirectoryOwner(id), earlier.GetDirectoryOwner(id)
+	return owner != formerOwner && p.HasSameInstance(earlier, id) && p.getOwnUID(id) == earlier.GetUID(id) &&
+		(owner != id || p.HasSameInstance(earlier, formerOwner)) && p.FormatDirectoryName(id) != earlier.FormatDirectoryName(id)
+}
+
+// listDirectoryRows returns the rows of machine, at any port, that own the directory without an identity that has name.
+func (p *Plan) listDirectoryRows(machine region.MachineID, name string) []region.InstanceID {
+	if int(machine) >= len(p.Machines) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.ListHostedInstances(machine)), func(id region.InstanceID) bool {
+		return !p.OwnsUnlabeledDirectory(id) || p.FormatDirectoryName(id) != name
+	})
+}
+
 // WithoutUIDs returns a compiled manifest in format version 2, which a leader of an earlier release reads too.
 func (p *Plan) WithoutUIDs() *Plan {
 	legacy := *p
@@ -124,6 +141,18 @@ func (p *Plan) deriveUIDs() *Plan {
 		}
 	}
 	derived.indexUIDs()
+	// The third release could pass a row to another instance, and its records then join the rows of both.
+	// Two directories that no row has inherited are from the second release, which added one at each return.
+	for _, rows := range t.sharedUIDs {
+		for _, id := range rows {
+			if !p.IsDeclared(id) && slices.ContainsFunc(rows, func(other region.InstanceID) bool {
+				owner, otherOwner := p.GetDirectoryOwner(id), p.GetDirectoryOwner(other)
+				return p.Instances[other].Machine == p.Instances[id].Machine && owner != otherOwner && (owner != id || otherOwner != other)
+			}) {
+				t.isUnattributed[id] = true
+			}
+		}
+	}
 	return &derived
 }
 
@@ -135,11 +164,16 @@ type unlabeledDirectory struct {
 	service region.ServiceID
 	index   region.InstanceIndex
 	name    string
+	// isOrigin is set for the directory at the origin of the instance's move, which only a plan without UIDs needs.
+	isOrigin bool
 }
 
 // assignLegacyDirectories follows markSupersededRows.
 func (s *Successor) assignLegacyDirectories() error {
 	active, p := s.active, s.next
+	if s.restoreError != nil {
+		return s.restoreError
+	}
 	if s.keepsLegacyFormat {
 		for _, id := range ListAddedInstances(active, p) {
 			if err := s.assignLegacyOwner(id); err != nil {
@@ -151,15 +185,20 @@ func (s *Successor) assignLegacyDirectories() error {
 		from, to := p.Instances[continuation.Origin], p.Instances[continuation.Destination]
 		isRename := from.Machine != to.Machine && p.IsSameHost(from.Machine, to.Machine)
 		if isRename && active.OwnsUnlabeledDirectory(continuation.Origin) && p.Services[to.Service].MayHaveData() {
-			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{to.Service, to.Index, active.FormatDirectoryName(continuation.Origin)})
+			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{to.Service, to.Index, active.FormatDirectoryName(continuation.Origin), false})
 		}
 	}
+	origins := p.indexMoveOrigins()
 	for _, directory := range s.unlabeledDirectories {
 		id := p.Services[directory.service].Instances[directory.index]
-		if s.keepsLegacyFormat && directory.name != p.FormatDirectoryName(id) {
+		row := id
+		if directory.isOrigin {
+			row = origins[id]
+		}
+		if s.keepsLegacyFormat && directory.name != p.FormatDirectoryName(row) {
 			return fmt.Errorf("%s would lose its data directory %s; %s", p.FormatInstance(id), directory.name, LegacyFormatAdvice)
 		}
-		p.identities.legacyDirectories[id] = directory.name
+		p.identities.legacyDirectories[row] = directory.name
 	}
 	if s.keepsLegacyFormat {
 		s.assignLaterRows()
@@ -190,7 +229,8 @@ func (s *Successor) assignLegacyOwner(id region.InstanceID) error {
 			return fmt.Errorf("%s would share the data directory of %s; %s", p.FormatInstance(id), p.FormatInstance(sibling), LegacyFormatAdvice)
 		}
 	}
-	if p.GetService(id).MayHaveData() && (p.identities.isUnattributed[id] || isNewRow && s.mayLackDirectoryRecords(row)) {
+	isContinued := slices.ContainsFunc(p.ListOtherPlacements(id), active.IsDeclared)
+	if p.GetService(id).MayHaveData() && isContinued && (p.identities.isUnattributed[id] || isNewRow && s.mayLackDirectoryRecords(row)) {
 		s.unrecordedDirectories = append(s.unrecordedDirectories, fmt.Sprintf("%s gets %s on %s", p.FormatInstance(id), p.FormatDirectoryName(id), p.Machines[row.Machine].Name))
 	}
 	return nil
@@ -206,7 +246,7 @@ func (s *Successor) mayLackDirectoryRecords(row Instance) bool {
 		}))
 }
 
-// ListUnrecordedDirectories follows Build. It describes the added instances that may get the data of another, or miss their own,
+// ListUnrecordedDirectories follows Build. It describes the instances at another placement that may get the data of another, or miss their own,
 // because the plan stays without UIDs.
 func (s *Successor) ListUnrecordedDirectories() []string { return s.unrecordedDirectories }
 

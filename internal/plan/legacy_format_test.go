@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/plan"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func newLegacyHistory(t *testing.T, manifests ...string) *planHistory {
@@ -124,5 +125,123 @@ func TestRecoveredPlanWithAnotherDirectoryIsRefused(t *testing.T) {
 				h.expectDirectories("refused")
 			}
 		}
+	}
+}
+
+// applyAsThirdRelease expects that the manifest takes a removed row.
+func (h *planHistory) applyAsThirdRelease(placements string) {
+	h.t.Helper()
+	rowCount, declared := len(h.getActive().Instances), h.compileManifest(placements)
+	h.changePlan(func(s *plan.Successor) {
+		plan.ReuseRowsAsThirdRelease(s)
+		s.Declare(declared, true)
+	})
+	if rows := h.getActive().Instances; len(rows) != rowCount {
+		h.t.Fatalf("the plan has the rows %v, expected %d", rows, rowCount)
+	}
+}
+
+func TestRollbackFindsTheDirectoryOfARowThatTheThirdReleaseReused(t *testing.T) {
+	for _, staysLegacy := range []bool{false, true} {
+		h := newLegacyHistory(t, "m1:5", "m1:6", "m1:7")
+		h.applyAsThirdRelease("m1:7 m2:5")
+		h.isLegacy = staysLegacy
+		h.applyManifests("m1:7 m2:5")
+		h.restoreVersion(1)
+		h.expectDirectories("m1-5-0")
+	}
+}
+
+// newHistoryWithReusedOrigin moves db/0 from m1 to m2, and gives the row on m1 to an added instance.
+func newHistoryWithReusedOrigin(t *testing.T) *planHistory {
+	h := newLegacyHistory(t, "m1:5 m0:5")
+	h.moveInstance(0, "m2:5")
+	h.applyManifests("m2:5 m0:5")
+	h.applyAsThirdRelease("m2:5 m0:5 m3:5")
+	h.isLegacy = false
+	return h
+}
+
+func TestRollbackAcrossARowThatTheThirdReleaseReusedKeepsTheUID(t *testing.T) {
+	h := newHistoryWithReusedOrigin(t)
+	h.applyManifests("m2:5 m0:5 m3:5")
+	h.restoreVersion(0)
+	h.expectDirectories("m1-5-0 m0-5-0")
+	h.moveInstance(0, "m2:5")
+	h.expectDirectories("m2-5-0 m0-5-0")
+}
+
+func TestKnownRollbackAcrossExpiredVersionsWithoutUIDsGivesAnotherUID(t *testing.T) {
+	h := newHistoryWithReusedOrigin(t)
+	h.expiredCount = 2
+	h.restoreVersion(0)
+	h.expectDirectories("m1-5-0 m0-5-0")
+	h.moveInstance(0, "m2:5")
+	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+}
+
+func TestRollbackIsRefusedIfItsDirectoryHasAnotherUID(t *testing.T) {
+	h := newHistoryWithReusedOrigin(t)
+	h.expiredCount = 2
+	h.requireSuccess(h.tryMove(0, "m1:6", "db-5-0"))
+	h.restoreVersion(0)
+	h.expectDirectories("refused m0-5-0")
+	h.chooseDirectory(0, "db-5-0")
+	h.expectDirectories("m1-5-0 m0-5-0")
+}
+
+// The origin of the restored move would be named db-5-1, because a sibling has a row at m1:5.
+func TestRollbackWithoutUIDsIsRefusedIfTheOriginOfAMoveLosesItsDirectory(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5")
+	h.moveInstance(0, "m2:5")
+	h.applyManifests("m2:5")
+	h.applyAsThirdRelease("m2:5 m3:5")
+	h.applyManifests("m2:5 m3:5 m1:6", "m2:5 m3:5 m1:5")
+	if err := h.tryChange(func(s *plan.Successor) { s.Restore(h.versions[1]) }); err == nil || !strings.Contains(err.Error(), "would lose its data directory db-5-0") {
+		t.Errorf("the rollback gives %v, expected a refusal", err)
+	}
+}
+
+// The row that named db-5-0 is reused before the agent has written its identity.
+func TestNewInstanceTakesNoUnlabeledDirectoryThatASiblingLacks(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5")
+	h.isDown[1], h.isLegacy = true, false
+	h.applyManifests("m1:6", "m1:6 m2:5")
+	h.isDown[1] = false
+	h.applyManifests("m1:6 m2:5 m1:5")
+	h.expectDirectories("refused m2-5-0 refused")
+	h.chooseDirectory(0, "db-5-0")
+	h.expectDirectories("m1-5-0 m2-5-0 m1-5-1")
+}
+
+// The lost versions gave port 6 its own directory. The recovered plan takes it for a port change.
+func TestKnownRecoveredPlanWithoutUIDsGivesAnotherDirectory(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5", "m1:5 m1:6", "m1:6")
+	h.loseVersions(1)
+	h.applyManifests("m1:6")
+	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-6-0", "db/0 starts in the directory of a removed instance")
+}
+
+// newHistoryWithPassedRow declares one instance on m1, with the data of db-5-0, in the row that a sibling had with db-6-0.
+func newHistoryWithPassedRow(t *testing.T) *planHistory {
+	h := newLegacyHistory(t, "m1:5 m1:6", "m1:5 m1:7", "m1:5 m1:6", "m1:6")
+	plan.SetDirectoryOwner(h.getActive(), 1, 0)
+	h.isLegacy = false
+	return h
+}
+
+func TestUIDWithTwoDirectoriesGetsNoneOfASibling(t *testing.T) {
+	h := newHistoryWithPassedRow(t)
+	h.moveInstance(0, "m2:6")
+	h.moveInstance(0, "m1:8")
+	if started := h.launches[0]; started.refusal == nil && started.name != "db-5-0" {
+		t.Errorf("db/0 starts in %s, expected db-5-0 or a refusal", started.name)
+	}
+}
+
+func TestRollbackIsRefusedIfARowHasPassedToAnotherDirectory(t *testing.T) {
+	h := newHistoryWithPassedRow(t)
+	if err := h.tryChange(func(s *plan.Successor) { s.Restore(h.versions[0]) }); err == nil || !strings.Contains(err.Error(), "db/1 had the data directory db-6-0") {
+		t.Errorf("the rollback gives %v and the launches %v, expected a refusal", err, h.launches)
 	}
 }

@@ -55,6 +55,54 @@ func (p *Plan) TraceLaterRows(earlierPlans iter.Seq[*Plan]) *Plan {
 	return &traced
 }
 
+// NoteEarlierPlans takes the predecessors of the active plan, newest first. Only a rollback to a version without UIDs reads them.
+func (s *Successor) NoteEarlierPlans(plans iter.Seq[*Plan]) { s.earlierPlans = plans }
+
+// traceUIDs returns, by row of a version without UIDs, the UID that each declared instance has got in the versions after it.
+// One that they remove has that of its last row. The result is nil unless all of them are retained.
+func (s *Successor) traceUIDs(restored *Plan) []region.InstanceUID {
+	if s.earlierPlans == nil {
+		return nil
+	}
+	next, getUID := s.active, s.active.GetUID
+	for earlier := range s.earlierPlans {
+		if !next.Revision.Follows(earlier.Revision) {
+			break
+		}
+		if earlier.HasUIDs() {
+			next, getUID = earlier, earlier.GetUID
+			continue
+		}
+		uids := make([]region.InstanceUID, len(earlier.Instances))
+		for id := range region.InstanceID(len(uids)) {
+			if earlier.IsDeclared(id) {
+				uids[id] = getUID(id) // next still has that row
+			}
+		}
+		if next != s.active && !next.HasUIDs() {
+			for _, id := range ListAddedInstances(next, earlier) {
+				uids[id] = s.active.resolveAlias(earlier.Instances[id].Service, earlier.GetUID(id))
+			}
+			for _, move := range slices.Concat(listLegacyContinuations(earlier, next), ListContinuations(earlier, next.deriveUIDs())) {
+				uids[move.Origin] = getUID(move.Destination)
+			}
+		}
+		if earlier.Revision == restored.Revision {
+			return uids
+		}
+		next, getUID = earlier, func(id region.InstanceID) region.InstanceUID { return uids[id] }
+	}
+	return nil
+}
+
+// resolveAlias takes the UID that a row of a version without UIDs would have had.
+func (p *Plan) resolveAlias(service region.ServiceID, uid region.InstanceUID) region.InstanceUID {
+	if ordinal, isAlias := p.identities.aliases[service][uid.Ordinal]; isAlias {
+		uid.Ordinal = ordinal
+	}
+	return uid
+}
+
 // listLegacyContinuations pairs the rows that one instance has in two consecutive plans without UIDs: as the only one of its
 // service, at another port, or after a move.
 func listLegacyContinuations(active, next *Plan) (moves []Move) {

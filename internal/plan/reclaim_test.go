@@ -199,10 +199,10 @@ func TestRowsThatExchangedTheirDirectoriesLeaveWithTheirMachine(t *testing.T) {
 			Domains: []manifest.Domain{{Parent: region.NoDomain}}, Machines: []manifest.Machine{{Name: machine}}, Services: []manifest.Service{service},
 		})
 	}
-	active := compile("old", 1, 2)
-	for _, declared := range []*plan.Plan{
-		compile("old", 3, 2), compile("old", 3, 1), compile("old", 2, 1), compile("new"), compile("new", 1), compile("new", 1, 2, 3, 4, 5),
-	} {
+	active := buildSuccessor(t, compile("old", 1, 2).WithoutUIDs(), (*plan.Successor).KeepLegacyFormat)
+	plan.SetDirectoryOwner(active, 0, 1)
+	plan.SetDirectoryOwner(active, 1, 0)
+	for _, declared := range []*plan.Plan{compile("new"), compile("new", 1), compile("new", 1, 2, 3)} {
 		active = buildSuccessor(t, active, func(successor *plan.Successor) {
 			successor.ReclaimRows(1, func(region.InstanceID) bool { return true })
 			successor.Declare(declared, true)

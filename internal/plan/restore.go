@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
@@ -17,6 +19,7 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 		return manifest.Instance{Machine: mapping.machines[earlier.Instances[id].Machine], Port: earlier.Instances[id].Port}
 	}
 	var members []member
+	traceUIDs := sync.OnceValue(func() []region.InstanceUID { return s.traceUIDs(earlier) })
 	for i, service := range mapping.services {
 		if earlier.Services[i].Admission == Removed {
 			continue
@@ -26,10 +29,17 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 			m := member{service: service, index: region.InstanceIndex(index), placement: getPlacement(id), origin: getPlacement(id), id: earlier.GetManifestID(id)}
 			if origin, isMoved := origins[id]; isMoved && !earlier.Machines[earlier.Instances[origin].Machine].IsRemoved {
 				m.origin = getPlacement(origin)
+				if s.keepsLegacyFormat && earlier.Services[i].MayHaveData() && !s.active.HasSameInstance(earlier, origin) {
+					s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{service, m.index, earlier.FormatDirectoryName(origin), true})
+				}
 			}
 			restored[index] = m
+			if !earlier.HasUIDs() && earlier.Services[i].MayHaveData() && s.active.hasPassedRow(earlier, id) {
+				s.restoreError = fmt.Errorf("%s had the data directory %s in that version, but an earlier release has since given its placement %s; "+
+					"use lumen apply and lumen move instead", earlier.FormatInstance(id), earlier.FormatDirectoryName(id), s.active.FormatDirectoryName(id))
+			}
 		}
-		s.findRestoredSources(earlier, rows, restored)
+		s.findRestoredSources(earlier, rows, restored, traceUIDs)
 		s.next.Services[service].Instances = make([]region.InstanceID, len(rows))
 		for _, m := range restored {
 			if m.source != noInstance && s.active.IsDeclared(m.source) && s.active.GetPlacement(m.source) == m.placement && m.origin == m.placement &&
@@ -45,7 +55,7 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 }
 
 // findRestoredSources sets the source or the restoredUID of the members of one service, which have rows in earlier.
-func (s *Successor) findRestoredSources(earlier *Plan, rows []region.InstanceID, members []member) {
+func (s *Successor) findRestoredSources(earlier *Plan, rows []region.InstanceID, members []member, traceUIDs func() []region.InstanceUID) {
 	active := s.active
 	var rowsByUID map[region.InstanceUID]region.InstanceID
 	var unknown []int
@@ -65,25 +75,41 @@ func (s *Successor) findRestoredSources(earlier *Plan, rows []region.InstanceID,
 	if len(unknown) == 0 || hasData && earlier.HasUIDs() {
 		return
 	}
-	// Without a UID or without data, the instance is the one that has had its row or its placement.
+	// Without a UID or without data, the instance is the one that has had its directory or its placement.
 	isTaken := map[region.InstanceUID]bool{}
 	for _, m := range members {
 		if m.source != noInstance {
 			isTaken[active.GetUID(m.source)] = true
 		}
 	}
+	var unplaced []int
 	for _, i := range unknown {
 		m, id := &members[i], rows[i]
 		candidates := active.listDuplicates(Instance{Service: m.service, Machine: m.placement.Machine, Port: m.placement.Port})
 		if hasData {
-			candidates = slices.DeleteFunc(candidates, func(row region.InstanceID) bool {
-				return !active.OwnsUnlabeledDirectory(row) || active.FormatDirectoryName(row) != earlier.FormatDirectoryName(id)
-			})
+			candidates = active.listDirectoryRows(m.placement.Machine, earlier.FormatDirectoryName(id))
 		}
 		if index := slices.IndexFunc(candidates, func(row region.InstanceID) bool { return !isTaken[active.GetUID(row)] }); index >= 0 {
 			m.source, isTaken[active.GetUID(candidates[index])] = candidates[index], true
 		} else if hasData {
-			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{m.service, m.index, earlier.FormatDirectoryName(id)})
+			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{m.service, m.index, earlier.FormatDirectoryName(id), false})
+			unplaced, isTaken[*m.restoredUID] = append(unplaced, i), true
+		}
+	}
+	// An earlier release has reused these rows. A second UID would separate the instance from its directories on other machines.
+	for _, i := range unplaced {
+		m, uid := &members[i], *members[i].restoredUID
+		if declared := active.listDeclaredRows(m.service); traceUIDs() != nil {
+			uid = traceUIDs()[rows[i]]
+		} else if len(rows) == 1 && len(declared) == 1 {
+			uid = active.GetUID(declared[0])
+		}
+		if isTaken[uid] {
+			continue
+		}
+		m.restoredUID, isTaken[uid] = new(uid), true
+		if source, isKnown := rowsByUID[uid]; isKnown {
+			m.source = source
 		}
 	}
 }

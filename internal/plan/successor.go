@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ type Successor struct {
 	awaitsExit  func(declared, former region.InstanceID) bool // takes two rows of active with one UID
 	ambiguities []Ambiguity
 
+	earlierPlans          iter.Seq[*Plan] // nil unless NoteEarlierPlans was called
+	restoreError          error
 	keepsLegacyFormat     bool
 	unlabeledDirectories  []unlabeledDirectory
 	unrecordedDirectories []string

@@ -22,6 +22,8 @@ type Request struct {
 	// DefaultName is the directory that an earlier release used. With OwnsUnlabeled, it is the instance's unless it has an identity.
 	DefaultName   string
 	OwnsUnlabeled bool
+	// HasRecordedName says that a plan without UIDs gave DefaultName to this instance, whatever identity it has got since.
+	HasRecordedName bool
 	// IsLabeled is false for a gated instance, whose data is elsewhere, and under a plan without UIDs. No identity is then written.
 	IsLabeled        bool
 	IsRemoved        bool
@@ -72,7 +74,8 @@ type assigner struct {
 	records     UIDRecords
 	hasData     func(name string) bool
 	directories []*directory
-	// requests has one for each instance: the declared row, or else the newest.
+	rows        []Request
+	// requests has one of rows for each instance: the declared one, or else the newest.
 	requests    []*Request
 	assignments map[instanceKey]*assignment
 	users       map[string]*Request // by directory
@@ -83,6 +86,7 @@ func assignDirectories(cluster string, records UIDRecords, requests []Request, d
 	a := assigner{cluster: cluster, records: records, hasData: hasData, directories: directories, assignments: map[instanceKey]*assignment{}, users: map[string]*Request{}}
 	requests = slices.Clone(requests)
 	slices.SortFunc(requests, compareRequests)
+	a.rows = requests
 	byInstance, isListed := map[region.InstanceID]*assignment{}, map[instanceKey]bool{}
 	for i := range requests {
 		if r := &requests[i]; !r.IsLabeled {
@@ -159,7 +163,7 @@ func (a *assigner) hasKey(d *directory, r *Request) bool {
 // assign gives d to the instance of r.
 func (a *assigner) assign(r *Request, d *directory) *assignment {
 	assigned := &assignment{name: d.name, isOwned: a.hasKey(d, r), formerPort: d.port, identity: Identity{
-		Cluster: a.cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Port: r.Port, ID: r.ID,
+		Cluster: a.cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Port: r.Port, ID: r.ID, PortRank: a.computePortRank(r, d),
 	}}
 	if key, isLabeled := a.getKey(d); isLabeled {
 		former := slices.DeleteFunc(append(slices.Clone(d.identity.FormerUIDs), key.uid), func(uid region.InstanceUID) bool { return uid == r.UID })
@@ -167,6 +171,23 @@ func (a *assigner) assign(r *Request, d *directory) *assignment {
 	}
 	a.assignments[r.getKey()], a.users[d.name] = assigned, r
 	return assigned
+}
+
+// computePortRank returns the PortRank of d at a launch of r. It stays the same at the next one.
+func (a *assigner) computePortRank(r *Request, d *directory) (rank int) {
+	if r.Port == 0 || r.ReplacementNumber != 0 {
+		return 0
+	}
+	for _, other := range a.directories {
+		switch {
+		case other.identity == nil || other.port != r.Port || other.isReplacement:
+		case other == d:
+			rank = max(rank, d.identity.PortRank)
+		case !slices.ContainsFunc(a.requests, func(user *Request) bool { return !user.IsRemoved && a.hasKey(other, user) }):
+			rank = max(rank, other.identity.PortRank+1)
+		}
+	}
+	return rank
 }
 
 // assignByName is for a request without IsLabeled. A plan without UIDs meets identities only after lumen recover has lost later ones.
@@ -267,24 +288,54 @@ func mayTakeOver(r *Request) bool {
 	return !r.IsRemoved && r.ReplacementNumber == 0 && r.Choice != region.ChoiceNewData && (r.IsFirstPlacement || !r.MayHaveData)
 }
 
-func (a *assigner) takeOverByID(r *Request) {
-	if d := a.findDirectory(func(d *directory) bool {
-		return mayTakeOver(r) && r.ID != "" && d.identity != nil && d.identity.ID == r.ID && a.isForgotten(d, r.Service)
-	}); d != nil {
-		a.assign(r, d)
+// takeOver gives r the forgotten directory with the highest PortRank among those that satisfy isSuitable.
+func (a *assigner) takeOver(r *Request, isSuitable func(*directory) bool) {
+	var best *directory
+	for _, d := range a.directories {
+		// The plan may retain an earlier placement of a removed instance, and lack that of its last launch.
+		user := a.users[d.name]
+		isFree := user == nil || user.IsRemoved && a.hasKey(d, user) &&
+			!slices.ContainsFunc(a.rows, func(row Request) bool { return row.getKey() == user.getKey() && row.Port == d.port })
+		if isFree && d.readError == nil && isSuitable(d) && a.isForgotten(d, r.Service) && (best == nil || d.getPortRank() > best.getPortRank()) {
+			best = d
+		}
+	}
+	if best != nil {
+		a.assign(r, best)
 	}
 }
 
-func (a *assigner) takeOverByPort(r *Request) {
-	if d := a.findDirectory(func(d *directory) bool {
-		if d.identity == nil && d.name == r.DefaultName && r.Choice == region.ChoiceChecked {
-			return true
-		}
-		isCompatible := d.identity == nil || !d.identity.IsSuperseded && (r.ID == "" || d.identity.ID == "")
-		return mayTakeOver(r) && d.port == r.Port && isCompatible && a.isForgotten(d, r.Service)
-	}); d != nil {
-		a.assign(r, d)
+func (d *directory) getPortRank() int {
+	if d.identity == nil {
+		return 0
 	}
+	return d.identity.PortRank
+}
+
+func (a *assigner) takeOverByID(r *Request) {
+	a.takeOver(r, func(d *directory) bool {
+		return mayTakeOver(r) && r.ID != "" && d.identity != nil && d.identity.ID == r.ID
+	})
+}
+
+func (a *assigner) takeOverByPort(r *Request) {
+	if d := a.findDirectory(func(d *directory) bool { return d.identity == nil && d.name == r.DefaultName }); d != nil && r.Choice == region.ChoiceChecked {
+		a.assign(r, d)
+		return
+	}
+	// Data without an identity may instead be that of a sibling which has had this port, and now finds no directory.
+	hasRival := slices.ContainsFunc(a.requests, func(other *Request) bool {
+		return other != r && a.assignments[other.getKey()] == nil && other.MayHaveData && !other.IsRemoved && other.ReplacementNumber == 0 &&
+			!other.IsFirstPlacement && other.Choice != region.ChoiceNewData && other.Choice != region.ChoiceChecked
+	})
+	a.takeOver(r, func(d *directory) bool {
+		if !mayTakeOver(r) || d.port != r.Port {
+			return false
+		} else if d.identity == nil {
+			return !hasRival || !a.hasData(d.name)
+		}
+		return !d.identity.IsSuperseded && (r.ID == "" || d.identity.ID == "")
+	})
 }
 
 // assignNew also takes an empty directory without an identity, as a crash or a probe leaves it.
@@ -321,7 +372,7 @@ func (a *assigner) checkUnknownData(r *Request, assigned *assignment) error {
 		key, isLabeled := a.getKey(d)
 		user := a.users[d.name]
 		isUnknown := user == nil && a.isForgotten(d, r.Service) && (!isLabeled || !a.records.HasIssuedUID(r.Service, key.uid)) && (assigned.isNew || d.port == r.Port)
-		wasTakenOver := assigned.isNew && isLabeled && slices.Contains(d.identity.FormerUIDs, r.UID)
+		wasTakenOver := assigned.isNew && isLabeled && (slices.Contains(d.identity.FormerUIDs, r.UID) || r.HasRecordedName && d.name == r.DefaultName)
 		mayBeChosen := assigned.isNew && r.Choice != "" && !d.isReplacement && (user == nil || user.IsRemoved) // the chosen name is absent
 		return !isUnknown && !wasTakenOver && !mayBeChosen || !a.hasData(d.name)
 	})

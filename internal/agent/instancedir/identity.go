@@ -38,6 +38,8 @@ type Identity struct {
 	ID   string `json:"id,omitempty"`
 	// IsSuperseded says that another directory has been created for Port since that launch.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
+	// PortRank exceeds that of each directory whose instance had left Port before that launch.
+	PortRank int `json:"port_rank,omitempty"`
 	// FormerUIDs have had the directory before, newest last.
 	FormerUIDs []region.InstanceUID `json:"former_uids,omitempty"`
 }

@@ -249,7 +249,12 @@ func (s *Store) readDirectories(service string) (directories []*directory, _ err
 			continue
 		}
 		d := &directory{name: entry.Name(), port: port, isReplacement: isReplacement}
-		d.identity, d.readError = ReadIdentity(filepath.Join(s.config.Path, d.name))
+		if entry.Type() == fs.ModeSymlink { // its target may be on a disk that is not mounted
+			_, d.readError = os.Stat(filepath.Join(s.config.Path, d.name))
+		}
+		if d.readError == nil {
+			d.identity, d.readError = ReadIdentity(filepath.Join(s.config.Path, d.name))
+		}
 		if d.identity != nil && d.identity.Service != service { // an operator has renamed it to pass the data to this service
 			d.identity = nil
 		} else if d.identity != nil {
@@ -264,10 +269,12 @@ func (s *Store) readDirectories(service string) (directories []*directory, _ err
 	return directories, nil
 }
 
-// hasData is also true for a directory that cannot be read.
+// hasData is also true for a directory that cannot be read, and for a link without a target.
 func (s *Store) hasData(name string) bool {
-	file, err := os.Open(filepath.Join(s.config.Path, name, DataDirectory))
+	path := filepath.Join(s.config.Path, name, DataDirectory)
+	file, err := os.Open(path)
 	if err != nil {
+		_, err = os.Lstat(path)
 		return !errors.Is(err, fs.ErrNotExist)
 	}
 	defer file.Close()

@@ -92,6 +92,17 @@ func TestLaunchAfterAChangeOnTheDisk(t *testing.T) {
 	}
 }
 
+func TestPortChangeCreatesNoDirectoryBesideALinkToAnAbsentDisk(t *testing.T) {
+	path, request := t.TempDir(), newRequest("db", 0)
+	launchInstance(t, openStore(path, "cluster", request), 0)
+	directory := filepath.Join(path, "db-5-0")
+	requireSuccess(t, errors.Join(os.RemoveAll(directory), os.Symlink("../absent/db", directory)))
+	request.Port, request.DefaultName = 6, "db-6-0"
+	if actual := launchInstance(t, openStore(path, "cluster", request), 0); !strings.Contains(actual, "db-5-0 may be its own") {
+		t.Errorf("the launch gives %q, expected a refusal that names db-5-0", actual)
+	}
+}
+
 func TestNewClusterFindsDirectoriesByPortAndNotByUID(t *testing.T) {
 	path, first, second := t.TempDir(), newRequest("db", 0), newRequest("db", 1)
 	second.Port, second.DefaultName = 6, "db-6-0"

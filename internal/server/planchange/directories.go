@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/column"
@@ -56,9 +57,10 @@ func (b *builder) checkDirectories(next *plan.Plan, request *client.PlanChange) 
 			return b.describeAmbiguity(next, ambiguity)
 		}
 	}
-	if unrecorded := b.successor.ListUnrecordedDirectories(); len(unrecorded) > 0 && request.Move != nil && !request.Move.DirectoriesChecked {
+	isUnchecked := request.Move != nil && !request.Move.DirectoriesChecked || request.Manifest != nil && request.Sync == nil
+	if unrecorded := b.successor.ListUnrecordedDirectories(); len(unrecorded) > 0 && isUnchecked {
 		return fmt.Errorf("until every host is upgraded, the plan does not record whose data may be at the destination: %s; under instances/instances of that agent, "+
-			"make sure that this directory has the instance's own data or none, and then pass --directories-checked", formatNames(unrecorded))
+			"make sure that this directory has the instance's own data or none, and then run lumen move with --directories-checked", formatNames(unrecorded))
 	}
 	return b.State.CheckDirectoriesKept(next)
 }
@@ -89,6 +91,36 @@ func listNewInstancesBesideData(active, next *plan.Plan) (names []string) {
 			return next.Instances[other].IsRemoved && next.Instances[other].Service == row.Service && next.Instances[other].Port == row.Port
 		}) {
 			names = append(names, formatPlacement(next, id))
+		}
+	}
+	return names
+}
+
+// buildUnusedFilter also keeps each row after which a directory without an identity may be named, while its agent may have yet to label that.
+func (b *builder) buildUnusedFilter() func(region.InstanceID) bool {
+	active, isUnused, isConfirmed := b.Active.Plan, b.State.BuildUnusedFilter(), b.State.ReadySet().IsConfirmed
+	return func(id region.InstanceID) bool {
+		machine := active.Instances[id].Machine
+		return isUnused(id) && (isConfirmed(machine) || active.IsRevoked(machine) || !active.GetService(id).MayHaveData() || !active.OwnsUnlabeledDirectory(id))
+	}
+}
+
+// listUnknownFormerNames names the added machines whose renamed_from matches no machine of active.
+func listUnknownFormerNames(active, next *plan.Plan) (names []string) {
+	isKnown := sync.OnceValue(func() map[string]bool {
+		isKnown := make(map[string]bool, len(active.Machines))
+		for id := range active.Machines {
+			isKnown[strings.ToLower(active.Machines[id].Name)] = true
+		}
+		return isKnown
+	})
+	for id := range region.MachineID(len(next.Machines)) {
+		name, formerName := next.Machines[id].Name, next.GetFormerName(id)
+		if formerName == "" || next.Machines[id].IsRemoved || active.HasMachine(id, name) {
+			continue
+		}
+		if !isKnown()[strings.ToLower(formerName)] {
+			names = append(names, fmt.Sprintf("%s (renamed_from %s)", name, formerName))
 		}
 	}
 	return names

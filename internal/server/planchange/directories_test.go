@@ -168,3 +168,35 @@ func TestEvacuationLeavesInstancesThatAreHeldAfterDowntime(t *testing.T) {
 	}
 	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "machine/m2"}}, "may have been retired")
 }
+
+func TestManifestWithoutUIDsMovesNoInstanceBesideUnrecordedDirectories(t *testing.T) {
+	l := newUpgradingLeader(t, new(false))
+	l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3]")})
+	l.Active.Plan.Services[2].ReclaimedCount = 1 // as after a reuse by an earlier release
+	l.expectRefusal(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m2]")}, "job/0 gets job-70-0 on m2")
+	l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3, m2]")})
+}
+
+// Only the row attributes a directory without an identity to the agent of m3, which has never registered.
+func TestRowOfAnUnlabeledDirectoryIsReusedOnlyOnAConfirmedMachine(t *testing.T) {
+	for machine, isExpected := range map[string]bool{"m2": true, "m3": false} {
+		isUpgraded := false
+		l := newUpgradingLeader(t, &isUpgraded)
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: ["+machine+"]")})
+		isUpgraded = true
+		active := l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 71, machines: ["+machine+"]")}).Next
+		next := l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 71, machines: ["+machine+", m1]")}).Next
+		if isReused := len(next.Instances) == len(active.Instances); isReused != isExpected {
+			t.Errorf("the row on %s is reused: %t, expected %t", machine, isReused, isExpected)
+		}
+	}
+}
+
+func TestUnknownFormerNameOfAnAddedMachineHasAWarning(t *testing.T) {
+	l := newTestLeader(t)
+	l.changePlan(client.PlanChange{Manifest: compileRegion(t, "machines: [m3]")})
+	request := client.PlanChange{Manifest: compileRegion(t, "machines: [m3]", "m3", "m4", "127.1.0.3", "127.1.0.4, renamed_from: m9")}
+	if warnings := l.changePlan(request).Result.Warnings; !strings.Contains(fmt.Sprint(warnings), "m4 (renamed_from m9)") {
+		t.Errorf("the warnings are %q, expected one about m9", warnings)
+	}
+}

@@ -137,8 +137,9 @@ func newBuilder(base Base, compiled *client.CompiledManifest, nonce uint64) (b *
 			b.declared, err = datadir.DecodePlanFiles(compiled.Plan, compiled.Launches)
 		}
 	})
-	b.successor.ReclaimRows(base.State.Generation(), base.State.BuildUnusedFilter())
+	b.successor.ReclaimRows(base.State.Generation(), b.buildUnusedFilter())
 	base.State.NoteProcesses(b.successor)
+	b.successor.NoteEarlierPlans(b.listEarlierPlans)
 	b.successor.ReclaimMachines(base.State.IsMachineUnused)
 	b.successor.NoteLedgerIndex(base.State.Index())
 	b.successor.ReclaimDomains(base.State.IsDomainUnused)

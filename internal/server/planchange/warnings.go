@@ -77,6 +77,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
 	}
 	warn("new instances do not get the data that others have left at their placements, unless lumen move --directory gives it to", listNewInstancesBesideData(b.Active.Plan, next))
+	warn("renamed_from names no machine of the plan, so the instances are new ones on", listUnknownFormerNames(b.Active.Plan, next))
 	warn("new launch settings apply from the next start; nothing is restarted", b.listOutdatedServices(next))
 	warn("instances that run are unready until they accept connections at the new address or are restarted, on", b.listReaddressedMachines(next))
 	warn("Lumen will stop these replacements, because declared instances cannot start beside them", b.listConflictingReplacements(next))

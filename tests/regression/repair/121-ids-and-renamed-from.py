@@ -11,12 +11,6 @@ serve_http(open_listener())
 """)
 
 
-def require_launches(cluster, since_seconds, expected):
-    def list_launches():
-        return sorted(event["event"] for event in cluster.list_events("db", None, since_seconds) if "found" in event["event"])
-    require(poll_until(lambda: list_launches() == expected, 60), f"the launches are {list_launches()}, expected {expected}: {cluster.get_explanation('db')}")
-
-
 def check_identities(cluster):
     entries = [{"machine": "m1", "port": 5000}, {"machine": "m1", "port": 5001}]
     cluster.start([build_web_service("db", 5000, entries, command=COMMAND), build_web_service("web", 7000, MACHINE_NAMES[1:])], (*MACHINE_NAMES, "m4"))

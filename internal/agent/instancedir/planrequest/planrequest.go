@@ -25,6 +25,7 @@ func New(compiled *plan.Plan, id region.InstanceID) instancedir.Request {
 	}
 	r.ID, r.Choice, r.IsFirstPlacement = compiled.GetManifestID(id), compiled.GetDirectoryChoice(id), compiled.IsFirstPlacement(id)
 	r.DefaultName, r.OwnsUnlabeled = compiled.GetLegacyDirectory(id), compiled.OwnsUnlabeledDirectory(id)
+	r.HasRecordedName = r.DefaultName != ""
 	return r
 }
 
