@@ -13,7 +13,7 @@ of which 2% are late and one at a time hangs, the recovery stood still for as lo
 | No wave while any machine is past its timeout | Stop waves for the leader's lag, which late relays raise | Deleted. That machine is demoted, so only the grants that would rest on it wait. |
 | The leader's lag extends the timeout | Age every proof by that lag with each hang | Only its part above 1 s counts. A punctual machine is silent for at most 1.25 s, and so has the time for the rest. |
 | The drain after a silence | A heartbeat between the timeout and the next sweep canceled the suspension. It may have been old, so all proofs then waited for two more, up to 4 s. | It cancels nothing, unless the leader has lagged or awaits a transfer. |
-| The wait for a transfer | The nodes count recent machines at different instants, so late agents put a follower ahead at random. Each hang then stopped all proposals. | The follower must hear more machines than the leader has heard within the whole timeout. |
+| The wait for a transfer | The nodes count recent machines at different instants, so late agents put a follower ahead at random. Each hang then stopped all proposals. | The follower must hear more machines than the leader has heard within the whole timeout, [not counting silent streams](bugs/record-94-deaths-beside-a-cut-off-leader.md). |
 | Demotions | None of their own, but one entry could hold any number | They share the limit of 2,000 with suspensions. |
 | The watermark; proofs of a new leader; pending withdrawals | Delay first grants or proofs by up to the timeout | Unchanged: safety needs them. |
 

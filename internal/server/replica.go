@@ -235,6 +235,7 @@ func (r *Replica) Flush(now clock.Instant) clock.Instant {
 	if now >= r.nextReachTime {
 		r.nextReachTime = now.Add(feed.BurstInterval)
 		r.config.Log.SetReach(r.publisher.CountReachedMachines(now))
+		r.coordinator.SetConnectedCount(r.publisher.CountConnectedMachines(now))
 		r.config.Log.SetPrefersOldLeader(r.coordinator.State().Version() == ledger.Version1)
 	}
 	r.measureLag(now)

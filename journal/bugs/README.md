@@ -386,5 +386,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Probes used up a machine's source ports](field-11-probe-sockets.md)
 - [A starved agent withdrew healthy instances](agent-130-starved-agent-withdraws-instance.md)
 - [A recheck withdrew a healthy instance for its `success_duration`](agent-131-recheck-restarts-success-duration.md)
+- [A cut-off leader suspended healthy machines if others had just died](record-94-deaths-beside-a-cut-off-leader.md)
 - [A pause that suspended nothing withdrew an instance with a slow probe](agent-101-pause-withdraws-slow-probe.md)
 - [A test cut the power before a log line that it counted](test-power-cut-precedes-a-log-line.md)

@@ -174,6 +174,9 @@ func TestNodeReachesOnlyTheMachinesThatARelayHears(t *testing.T) {
 	if recentCount, heardCount := node.CountReachedMachines(now); recentCount != 2 || heardCount != 3 {
 		t.Errorf("CountReachedMachines() = %d, %d; expected 2, 3", recentCount, heardCount)
 	}
+	if active, silent := node.CountConnectedMachines(now), node.CountConnectedMachines(now.Add(2*time.Second)); active != 3 || silent != 0 {
+		t.Errorf("CountConnectedMachines() = %d, and %d after 2 s without a request; expected 3 and 0", active, silent)
+	}
 }
 
 func TestNewLeaderGetsTheLastHeartbeatOfASilentMachine(t *testing.T) {

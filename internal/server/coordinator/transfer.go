@@ -12,6 +12,7 @@ type transferWait struct {
 	// These are as in SetTransfer.
 	transferTime   clock.Instant
 	successorReach int
+	connectedCount int // as in SetConnectedCount
 
 	isActive bool
 	deadline clock.Instant // of the active wait
@@ -24,6 +25,9 @@ type transferWait struct {
 func (c *Coordinator) SetTransfer(transferTime clock.Instant, successorReach int) {
 	c.liveness.transfer.transferTime, c.liveness.transfer.successorReach = transferTime, successorReach
 }
+
+// SetConnectedCount takes the result of feed.Publisher.CountConnectedMachines.
+func (c *Coordinator) SetConnectedCount(count int) { c.liveness.transfer.connectedCount = count }
 
 // updateTransferWait precedes each sweep.
 func (l *liveness) updateTransferWait(now clock.Instant) {
@@ -40,7 +44,8 @@ func (l *liveness) updateTransferWait(now clock.Instant) {
 			wait.deadline = suspensionTime.Add(l.timeout)
 		}
 		// Late agents make the nodes' recent counts differ at random. The leader has then heard all of them within the timeout.
-		wait.isActive = suspensionTime <= now && heardCount < wait.successorReach && max(now, wait.transferTime) < wait.deadline
+		// Those behind a silent stream have yet to time out, and some may have died, so that the successor lacks them too.
+		wait.isActive = suspensionTime <= now && min(heardCount, wait.connectedCount) < wait.successorReach && max(now, wait.transferTime) < wait.deadline
 		if wait.isActive {
 			l.nextSweep = now.Add(minSweepInterval)
 		}

@@ -14,6 +14,7 @@ func TestSuspensionWaitsForATransferAtMostOneTimeout(t *testing.T) {
 		l := newTestLeader(t)
 		expiryTime := l.now.Add(DefaultMachineTimeout)
 		l.SetTransfer(expiryTime.Add(transferDelay), 2)
+		l.SetConnectedCount(2)
 		l.advanceTime(DefaultMachineTimeout+expectedWait-step, m2)
 		l.expectStatus(m1, ledger.StatusHeard)
 		if actual := l.LimitProofTime(l.now); actual > expiryTime {
@@ -28,6 +29,7 @@ func TestSuspensionWaitsForATransferAtMostOneTimeout(t *testing.T) {
 func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
 	l := newTestLeader(t)
 	l.SetTransfer(l.now.Add(DefaultMachineTimeout+time.Second), 2)
+	l.SetConnectedCount(2)
 	l.advanceTime(DefaultMachineTimeout, m2)
 	index := l.state.Index()
 	l.bootMachine(m2, "second")
@@ -45,6 +47,7 @@ func TestLeaderProposesNothingWhileASuspensionWaitsForATransfer(t *testing.T) {
 func TestWaitWithoutATransferIsNotRepeatedAtOnce(t *testing.T) {
 	l := newTestLeader(t)
 	l.SetTransfer(l.now, 2)
+	l.SetConnectedCount(2)
 	l.advanceTime(2*DefaultMachineTimeout, m2)
 	l.advanceTime(DefaultMachineTimeout)
 	l.expectStatus(m2, ledger.StatusSuspended)
@@ -54,6 +57,17 @@ func TestWaitWithoutATransferIsNotRepeatedAtOnce(t *testing.T) {
 func TestSuspensionDoesNotWaitForAFollowerThatHearsNoFurtherMachine(t *testing.T) {
 	l := newTestLeader(t)
 	l.SetTransfer(l.now.Add(DefaultMachineTimeout+time.Second), 1)
+	l.SetConnectedCount(1)
 	l.advanceTime(DefaultMachineTimeout, m2)
 	l.expectStatus(m1, ledger.StatusSuspended)
+}
+
+// P5: the leader is cut off from both machines. m2 has died after a later heartbeat than that of m1, so the follower hears only m1.
+func TestSuspensionWaitsForATransferAlthoughAnotherMachineHasDied(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetTransfer(l.now.Add(DefaultMachineTimeout+time.Second), 1)
+	l.advanceTime(500*time.Millisecond, m2)
+	l.SetConnectedCount(0)
+	l.advanceTime(DefaultMachineTimeout)
+	l.expectStatus(m1, ledger.StatusHeard)
 }
