@@ -17,7 +17,7 @@ So a launch that took longer than the gaps between the leader's postponements wa
 
 ## The rule
 
-The agent spaces its launches by 32 times the lateness of its own timers, at most 4 s. A start of a small service goes first, and may exceed that rate by 4 launches.
+The agent spaces its launches by 32 times the lateness of its own timers, at most 4 s. A start of a small service goes first, and may exceed that rate by 4 launches. A waiting bulk start still gets one launch in each such burst, since crash loops starved it in the first version.
 While the queue would take over a second, heartbeats say so, and the leader adds no start of a bulk service there. The grants wait in `agent.Core`, so stops, holds and the gate apply to them as to any other.
 
 500 machines on 3 cores, seed 78, four such fleets at once; the simulation takes 283.6 s.

@@ -47,3 +47,8 @@ The target of 0.15% is missed with `tcp` and `http`: on this host an agent witho
 With `tcp` probes, half of the samples are in the probes, mostly in the kernel's handshake. Heartbeats have 19%, the checks of each second 16%, and collections 13%.
 
 A wrong start: the benchmark first had 8 machines, all of them witness candidates, whose heartbeats from the leader hid the smaller gains. It now leaves those out.
+
+## On quieter cores
+
+One run at `a87827d8`, which also has [the runtime's tuning](back-pressure.md#the-go-runtime), on 4 CPUs of its own: `notify` 0.069%, `running` 0.065%, `tcp` 0.138% and `http` 0.202%. The bare probes took 0.059 and 0.074%.
+Only `http` misses the target there. This run does not separate the tuning from the lower load.

@@ -26,6 +26,8 @@ The command is `GOMAXPROCS=2 unshare -pf --mount-proc ./supervisor.test -test.ru
 
 A burst is 1.3 to 2.1 ms beyond bare, and a serial launch 2.5 to 3.2 ms, so the worst run misses the target. A `oneshot` misses it by far.
 
+Three later runs at `a87827d8` had 4 CPUs to themselves, at a load average of 60: bare 0.65 to 0.76 ms, burst 1.72 to 1.76, serial 2.58 to 2.77, and a `oneshot` 8.4 to 9.4. There a daemon meets the target.
+
 ## What each change gains
 
 Each row adds one change to the row above. These runs were pinned to one contended CPU, as a fleet's agents are. Bare took 0.4 to 0.8 ms.
