@@ -34,9 +34,11 @@ type planHistory struct {
 	isLegacy bool
 	// usesRenamedFrom gives a renamed machine another address.
 	usesRenamedFrom bool
-	renameCounts    [hostCount]int
-	isDown          [hostCount]bool
-	generation      region.Generation
+	// omitsRenamedFrom leaves only that address of usesRenamedFrom.
+	omitsRenamedFrom bool
+	renameCounts     [hostCount]int
+	isDown           [hostCount]bool
+	generation       region.Generation
 
 	versions      []*plan.Plan
 	expiredCount  int // of the first versions, which only a rollback to them reads
@@ -95,6 +97,9 @@ func (h *planHistory) compileManifest(placements string) *plan.Plan {
 			machine.Address, declared.FormerMachineNames[region.MachineID(host)] = netip.AddrFrom4([4]byte{127, 1, byte(count), byte(host + 1)}), machine.Name[:len(machine.Name)-1]
 		}
 		declared.Machines = append(declared.Machines, machine)
+	}
+	if h.omitsRenamedFrom {
+		clear(declared.FormerMachineNames)
 	}
 	return plan.Compile(declared)
 }

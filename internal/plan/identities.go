@@ -140,7 +140,7 @@ func (p *Plan) FormatManifestID(id region.InstanceID) string {
 	return cmp.Or(p.GetManifestID(id), p.GetUID(id).String())
 }
 
-// GetDirectoryChoice returns what lumen move has decided for a declared instance, or "".
+// GetDirectoryChoice returns what lumen move has decided for a declared instance, region.ChoiceUndecided, or "".
 func (p *Plan) GetDirectoryChoice(id region.InstanceID) region.DirectoryChoice {
 	return p.identities.choices[id]
 }

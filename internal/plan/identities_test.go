@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -264,12 +265,33 @@ func TestKnownNewDataAlsoCoversALaterLossOfTheIdentity(t *testing.T) {
 	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
 }
 
-func TestKnownUndeclaredRenameWithAnotherAddressAndPortStartsEmpty(t *testing.T) {
+// newHistoryWithUndeclaredRename gives m1 another name and address without renamed_from.
+func newHistoryWithUndeclaredRename(t *testing.T, former, present string) *planHistory {
+	h := newHistory(t, former)
+	h.usesRenamedFrom, h.omitsRenamedFrom, h.renameCounts = true, true, [hostCount]int{1: 1}
+	h.applyManifests(present)
+	return h
+}
+
+func TestUndeclaredRenameWithAnotherAddressAndPortNeedsADecision(t *testing.T) {
+	for choice, expected := range map[region.DirectoryChoice]string{"db-5-0": "m1-5-0 m2-5-0", region.ChoiceNewData: "m1-7-0 m2-5-0"} {
+		h := newHistoryWithUndeclaredRename(t, "m1:5 m2:5", "m1:6 m2:5")
+		h.expectDirectories("refused m2-5-0")
+		h.applyManifests("m1:6 m2:5", "m1:7 m2:5")
+		if err := h.launches[0].refusal; err == nil || !strings.Contains(err.Error(), "db-5-0 may be its own; run lumen move") {
+			t.Errorf("the launch gives %v, expected a refusal that names db-5-0 and lumen move", err)
+		}
+		h.chooseDirectory(0, choice)
+		h.expectDirectories(expected)
+	}
+}
+
+func TestUndeclaredRenameRefusesNoLaunchWithoutUnassignedData(t *testing.T) {
+	newHistoryWithUndeclaredRename(t, "m1:5 m2:5", "m1:5 m1:6 m2:5").expectDirectories("m1-5-0 m1-6-0 m2-5-0")
+
 	h := newHistory(t, "m1:5 m2:5")
-	h.usesRenamedFrom, h.renameCounts = true, [hostCount]int{1: 1}
-	declared := h.compileManifest("m1:6 m2:5").WithoutUIDs()
-	declared, err := plan.Decode(declared.Encode()) // that format has no renamed_from
-	h.requireSuccess(err)
-	h.changePlan(func(s *plan.Successor) { s.Declare(declared, true) })
-	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+	h.requireSuccess(os.RemoveAll(h.getHostDirectory(1))) // another host replaces it
+	h.usesRenamedFrom, h.omitsRenamedFrom, h.renameCounts = true, true, [hostCount]int{1: 1}
+	h.applyManifests("m1:6 m2:5")
+	h.expectDirectories("m1-6-0 m2-5-0")
 }

@@ -245,3 +245,10 @@ func TestRollbackIsRefusedIfARowHasPassedToAnotherDirectory(t *testing.T) {
 		t.Errorf("the rollback gives %v and the launches %v, expected a refusal", err, h.launches)
 	}
 }
+
+func TestKnownUndeclaredRenameWithoutUIDsStartsEmpty(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5 m2:5")
+	h.usesRenamedFrom, h.omitsRenamedFrom, h.renameCounts = true, true, [hostCount]int{1: 1}
+	h.applyManifests("m1:6 m2:5")
+	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+}

@@ -33,7 +33,8 @@ func (s *Successor) MoveAll(placements []Placement) {
 		if !wasMoved {
 			origin = placement.ID
 		}
-		members[i] = member{row.Service, row.Index, placement.ID, nil, placement.Instance, active.GetPlacement(origin), active.GetManifestID(placement.ID)}
+		isUndecided := active.GetDirectoryChoice(placement.ID) == region.ChoiceUndecided && placement.Machine == row.Machine
+		members[i] = member{row.Service, row.Index, placement.ID, nil, placement.Instance, active.GetPlacement(origin), active.GetManifestID(placement.ID), isUndecided}
 		if service := &p.Services[row.Service]; !isCloned[row.Service] {
 			service.Instances = slices.Clone(service.Instances)
 		}

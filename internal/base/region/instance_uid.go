@@ -41,4 +41,7 @@ const (
 	ChoiceNewData DirectoryChoice = "new"
 	// ChoiceChecked is ChoiceNewData, except that the instance takes a directory without an identity that has its port.
 	ChoiceChecked DirectoryChoice = "checked"
+	// ChoiceUndecided is set by the plan, for a new instance whose machine may be a removed one under another name and address.
+	// As with a name that no directory has, the instance gets no empty directory beside unassigned data of its service.
+	ChoiceUndecided DirectoryChoice = "undecided"
 )
