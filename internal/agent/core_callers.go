@@ -135,7 +135,21 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 			repeats = append(repeats, RepeatedCall{local.Grant, caller, mayStart && local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
 		}
 	}
+	c.rebindAddedCallers(callable)
 	return repeats
+}
+
+// rebindAddedCallers moves callers from added instances without a grant to declared ones that no other caller has taken.
+// A declared instance keeps its power without a caller, so the added one might never be admitted beside it.
+func (c *Core) rebindAddedCallers(callable map[string][]region.InstanceID) {
+	for _, caller := range c.callers.waiting {
+		if !caller.isBound || !caller.instance.IsReplacement() || c.grants[caller.instance].Phase.IsOpen() {
+			continue
+		}
+		if id, isFound := c.chooseInstance(caller, callable[caller.Service]); isFound && !id.IsReplacement() && !c.grants[id].Phase.IsOpen() {
+			caller.instance, caller.handledGeneration = id, 0
+		}
+	}
 }
 
 func (c *Core) fitsPort(caller *Caller, id region.InstanceID) bool {
@@ -151,8 +165,8 @@ func (c *Core) isDuplicate(index int) bool {
 	})
 }
 
-// chooseInstance prefers the caller's own open grant, then a free instance. An open grant whose caller ID has been
-// lost with the agent's records comes last: without it, that caller could never start again in this boot.
+// chooseInstance prefers the caller's own open grant, then a free declared instance, then a free added one. An open grant whose
+// caller ID has been lost with the agent's records comes last: without it, that caller could never start again in this boot.
 func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (region.InstanceID, bool) {
 	if grant, isOpen := c.FindCallerGrant(caller); isOpen {
 		return grant.Instance, c.GetCaller(grant.Instance) == nil
@@ -165,7 +179,7 @@ func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (reg
 	}
 	computeCost := func(id region.InstanceID) (cost int) {
 		hasOtherPort := caller.Port != 0 && c.config.Plan.GetInstance(id.Original()).Port != caller.Port
-		for _, isWorse := range []bool{c.grants[id].Phase.IsOpen(), hasOtherPort, c.callers.ids[id] != caller.ID, c.callers.ids[id] != ""} {
+		for _, isWorse := range []bool{c.grants[id].Phase.IsOpen(), id.IsReplacement(), hasOtherPort, c.callers.ids[id] != caller.ID, c.callers.ids[id] != ""} {
 			cost *= 2
 			if isWorse {
 				cost++

@@ -202,3 +202,33 @@ func TestFormerCallerClosesNoGrantOfADaemon(t *testing.T) {
 		t.Errorf("departed grants = %v, expected none", actual)
 	}
 }
+
+// A declared instance keeps its power without a caller, so its caller would wait for ever on an added instance that does not fit beside it.
+func TestCallerPrefersAFreeDeclaredInstanceToAnAddedOne(t *testing.T) {
+	for _, callsBeforeExit := range []bool{false, true} {
+		a := newGatedAgent(t)
+		first := a.addCaller("a")
+		a.addCaller("b")
+		added := region.NewReplacementID(app, 1)
+		update := a.buildUpdate(1)
+		update.Assignments[0].Replacements = []region.InstanceID{added}
+		a.expectLaunches(update, 1)
+		a.RemoveCaller(first)
+		var third *Caller
+		if callsBeforeExit {
+			third = a.addCaller("c")
+			a.Flush(a.now)
+			if a.GetCaller(added) != third {
+				t.Fatalf("caller of the added instance = %v, expected c", a.GetCaller(added))
+			}
+		}
+		a.ReportState(a.now, buildState(1, region.PhaseExited))
+		if !callsBeforeExit {
+			third = a.addCaller("c")
+		}
+		a.Flush(a.now)
+		if actual := a.callers.reported.Instances; a.GetCaller(app) != third || !slices.Equal(actual, []region.InstanceID{app + 1, app}) {
+			t.Errorf("callsBeforeExit = %t: instances with a caller = %v, expected only the declared ones", callsBeforeExit, actual)
+		}
+	}
+}
