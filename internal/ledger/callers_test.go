@@ -121,3 +121,31 @@ func TestAddedInstanceCountsWhereThePlanDeclaresIt(t *testing.T) {
 		t.Fatalf("ready instances = %d and record = %+v, expected 1 and no stop order", count, l.GetInstance(added))
 	}
 }
+
+// Only an added instance that the plan does not declare keeps a service without replace: always from starting.
+func TestAddedInstanceThatThePlanDeclaresBlocksNoStart(t *testing.T) {
+	const manifestFormat = regiontest.TwoMachines + "services: [{name: web, type: gated, replace: %s, port: %d, machines: [%s]}]"
+	for _, stopsRemoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("stopsRemoved=", stopsRemoved), func(t *testing.T) {
+			l := newRunningLedger(t, fmt.Sprintf(manifestFormat, "always", 2, "m1"))
+			added := region.NewReplacementID(0, 1)
+			l.reportCallers(m2, []UnplannedCaller{{"web", "a", 2}})
+			l.applyBatch(Batch{Replacements: ReplacementCommands{Creations: []plan.Replacement{{ID: added, Machine: m2}}}})
+			l.setInstance(added, Instance{Generation: l.generation, Phase: region.PhaseRunning})
+			l.expectActivation(l.stageManifest(fmt.Sprintf(manifestFormat, "always", 2, "m2")), "")
+			activation := l.stageManifest(fmt.Sprintf(manifestFormat, "never", 2, "m2"))
+			activation.StopsRemoved, activation.HoldsTakeovers = stopsRemoved, true
+			l.expectActivation(activation, "")
+			if id, exists := l.FindDuplicateBehindGate(m2); exists {
+				t.Errorf("FindDuplicateBehindGate(m2) = %s, expected none", l.plan.FormatInstance(id))
+			}
+			l.reportCallers(m2, nil, "web/0")
+			if reason := l.CheckStart(regiontest.FindInstance(l.plan, "web/0")).Reason; reason != ReasonNone {
+				t.Errorf("CheckStart(web/0) = %s, expected none", reason)
+			}
+			activation = l.stageManifest(fmt.Sprintf(manifestFormat, "never", 3, "m2"))
+			activation.HoldsTakeovers = true
+			l.expectActivation(activation, "its replacement may run on m2")
+		})
+	}
+}

@@ -226,7 +226,7 @@ func (s *State) checkOrphanedReplacements(next *plan.Plan, willStop func(region.
 		original, service := id.Original(), next.GetService(id.Original())
 		blocksService := func(compiled *plan.Plan) bool {
 			declared := compiled.GetService(original)
-			return compiled.Instances[original].IsRemoved && declared.Replace != manifest.ReplaceAlways && len(declared.Instances) > 0
+			return s.isOrphaned(compiled, id) && declared.Replace != manifest.ReplaceAlways && len(declared.Instances) > 0
 		}
 		if blocksService(next) && !blocksService(s.plan) && s.hasOpenGrant(id) && !willStop(id) {
 			return fmt.Errorf("%s loses its placement while its replacement may run on %s, and no instance of %s would start beside that; pass --stop-removed, or run lumen stop %[3]s first",

@@ -107,9 +107,14 @@ func (s *State) mayRunElsewhere(original region.InstanceID) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.ListServiceReplacements(service), func(id region.InstanceID) bool {
-		// A removed original may be this instance at its earlier placement.
-		return s.hasOpenGrant(id) && (id.Original() == original || s.plan.Instances[id.Original()].IsRemoved)
+		return s.hasOpenGrant(id) && (id.Original() == original || s.isOrphaned(s.plan, id))
 	})
+}
+
+// isOrphaned reports whether a replacement may stand for any instance of its service under compiled: its removed original may be that
+// instance at an earlier placement. An added instance that compiled declares stands for no other, and no StopsRemoved would end it.
+func (s *State) isOrphaned(compiled *plan.Plan, id region.InstanceID) bool {
+	return compiled.Instances[id.Original()].IsRemoved && (!s.HasRules(Version4) || s.locateReplacement(compiled, id).IsRemoved)
 }
 
 // CanHost reports whether a new replacement of original may be placed on a machine.
