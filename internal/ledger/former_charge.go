@@ -103,14 +103,19 @@ func (s *State) carryCharges(
 	})
 }
 
+// MayHaveFormerDraw reports whether the record of an instance can matter to SumFormerSteadyDraws.
+func (s *State) MayHaveFormerDraw(id region.InstanceID) bool {
+	placement := &s.plan.Instances[id]
+	return placement.IsRemoved || s.plan.Services[placement.Service].Admission != plan.Admitted || len(s.plans.formerWatts)+len(s.plans.formerDomains) > 0
+}
+
 // SumFormerSteadyDraws returns, by domain, what the open grants of earlier plans hold permanently beyond the steady draw that the
 // active plan admits for them, or nil if that is nothing. It omits the grants that a stop or an outage ends, and visits every instance.
 func (s *State) SumFormerSteadyDraws() (draws []region.Milliwatts) {
 	draws = make([]region.Milliwatts, len(s.plan.Domains))
 	for index, placement := range s.plan.Instances {
 		record, service := s.instances[index], &s.plan.Services[placement.Service]
-		isAdmitted := !placement.IsRemoved && service.Admission == plan.Admitted
-		if isAdmitted && len(s.plans.formerWatts)+len(s.plans.formerDomains) == 0 ||
+		if !s.MayHaveFormerDraw(region.InstanceID(index)) ||
 			!record.Phase.IsOpen() || record.IsHeld() || record.IsStopping() || service.Type == manifest.TypeOneshot || s.IsSilentSinceOutage(placement.Machine) {
 			continue
 		}
@@ -119,7 +124,7 @@ func (s *State) SumFormerSteadyDraws() (draws []region.Milliwatts) {
 		for _, domain := range s.plan.Domains[formerDomain].Path {
 			draws[domain] += formerWatts
 		}
-		if isAdmitted {
+		if !placement.IsRemoved && service.Admission == plan.Admitted {
 			for _, domain := range s.plan.GetDomainPath(placement.Machine) {
 				draws[domain] -= service.GetSteadyWatts()
 			}

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/ledger"
 )
@@ -20,6 +22,10 @@ func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *l
 			s.preemption.suspectMachines.Set(uint(s.plan.Instances[id].Machine)) // the plan may give its start a dependency that is missing
 			changes.Records = append(changes.Records, id)
 		}
+	}
+	if slices.ContainsFunc(missed.Instances, state.MayHaveFormerDraw) { // the former plan may have opened or closed its grant since the copy
+		s.extra.refreshFormerDraws(state)
+		s.requestUpdate(now, true)
 	}
 	s.observeAllReplacements(now)
 	s.Observe(now, changes)

@@ -59,3 +59,16 @@ func TestPreparedSchedulerFindsABlockedStartThatItMissed(t *testing.T) {
 		t.Errorf("blocked starts = %v, expected %v", actual, expected)
 	}
 }
+
+func TestPreparedSchedulerFreesThePowerOfARemovedInstanceWhoseExitItMissed(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, regiontest.TwoMachines+"services: [{name: former, start_watts: 500, run_watts: 500, machines: [m1]}]")
+	l.expectStarting(startCounts{"former": 1})
+	l.reportStarts("former", region.PhaseRunning)
+	l.changePlan(regiontest.TwoMachines + "services: [{name: app, start_watts: 600, run_watts: 600, machines: [m2]}]")
+	prepared := New(l.now, l.state, l.config)
+	l.reportInstance(0, region.PhaseExitedAfterReady)
+	prepared.AdoptState(l.now, l.state, &ledger.Changes{Instances: []region.InstanceID{0}})
+	l.Scheduler = prepared
+	l.advanceTime(time.Minute)
+	l.expectStarting(startCounts{"app": 1})
+}

@@ -390,3 +390,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A cut-off leader suspended healthy machines if others had just died](record-94-deaths-beside-a-cut-off-leader.md)
 - [A pause that suspended nothing withdrew an instance with a slow probe](agent-101-pause-withdraws-slow-probe.md)
 - [A test cut the power before a log line that it counted](test-power-cut-precedes-a-log-line.md)
+- [A caller waited on an added instance beside a free declared one](seed-caller-waits-on-an-added-instance.md)
+- [An added instance that the plan declared blocked its whole service](seed-declared-added-instance-blocks-its-service.md)
+- [A prepared scheduler kept the power of a removed instance that had exited](seed-prepared-scheduler-misses-an-exit.md)
