@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // P3. db/0 runs on m1. A plan version adds the ordinal 1, which then starts.
@@ -61,4 +62,28 @@ func TestCheckerFollowsUIDs(t *testing.T) {
 			t.Errorf("%s: the violations are %s, expected %q", name, actual, test.expected)
 		}
 	}
+}
+
+// db/0 gets port 6, and still runs at port 5 when a plan declares both. It stays there, so port 6 rightly gets a new instance.
+func TestKnownCheckerRejectsAReturnToTheFormerPortWithoutUIDs(t *testing.T) {
+	declared, _ := historytest.LoadRegion(t, `{name: db, machines: [m1], port: 5}`, "")
+	events, services := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2; 1 start+ready db/0"), slices.Clone(declared.Services)
+	for index, ordinals := range [][]region.InstanceIndex{{1}, {0, 2}} {
+		services[0].Instances = append(slices.Clone(services[0].Instances), manifest.Instance{Port: 6})
+		detail, err := (&history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Services: services, Ordinals: [][]region.InstanceIndex{ordinals}}).Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		events = append(events, history.Event{
+			Kind: history.PlanActivated, Time: historytest.ToInstant(float64(2 + index)), LedgerIndex: region.LedgerIndex(1 + index), Generation: region.Generation(2 + index), Detail: detail,
+		})
+	}
+	checker := NewChecker(topology.New(declared), protocolHeader)
+	for _, event := range events {
+		if err := checker.Observe(&event); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report := checker.Finish()
+	testsupport.ExpectKnownIssue(t, strings.Contains(report.FormatViolations(), "db/2 replaces an instance with the same machine and port"), "the checker reports P3 for db/2")
 }
