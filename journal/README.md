@@ -110,6 +110,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [One seeded simulation of the whole protocol](protocol-simulation.md)
 - [What the large sweeps found](seed-sweeps.md)
 - [Fixing what weakened checks had excused](strict-checks.md)
+- [The first sweep of the combined redesigns](combined-sweep.md)
 - [How a drill collects events](drill-event-transport.md)
 - [Light fake processes](drill-fake-processes.md)
 - [Making a fault hit at the intended moment](fault-drills.md)
