@@ -225,6 +225,9 @@ func (h *planHistory) launchInstance(host int, id region.InstanceID) launch {
 		started.name, _ = h.stores[host].GetDirectory(id)
 		started.refusal = h.stores[host].Claim(id, started.name)
 	}
+	if started.refusal == nil {
+		started.refusal = h.stores[host].RecordLaunch(id, started.name, h.generation+1)
+	}
 	if started.refusal != nil {
 		return started
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/testsupport"
 )
@@ -215,11 +216,39 @@ func TestNewInstanceTakesNoUnlabeledDirectoryThatASiblingLacks(t *testing.T) {
 }
 
 // The lost versions gave port 6 its own directory. The recovered plan takes it for a port change.
-func TestKnownRecoveredPlanWithoutUIDsGivesAnotherDirectory(t *testing.T) {
-	h := newLegacyHistory(t, "m1:5", "m1:5 m1:6", "m1:6")
-	h.loseVersions(1)
-	h.applyManifests("m1:6")
-	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-6-0", "db/0 starts in the directory of a removed instance")
+func TestRecoveredPlanWithoutUIDsNeedsADecisionForAnotherDirectory(t *testing.T) {
+	for choice, expected := range map[region.DirectoryChoice]string{"db-6-0": "m1-6-0", "db-5-0": "m1-5-0"} {
+		h := newLegacyHistory(t, "m1:5", "m1:5 m1:6", "m1:6")
+		h.loseVersions(1)
+		h.applyManifests("m1:6")
+		h.expectDirectories("refused")
+		h.isLegacy = false
+		h.applyManifests("m1:6")
+		h.expectDirectories("refused")
+		h.chooseDirectory(0, choice)
+		h.expectDirectories(expected)
+		h.applyManifests("m1:7")
+		h.expectDirectories(expected)
+	}
+}
+
+func TestRecoveredPlanWithoutUIDsRefusesNoLaunchInTheSameDirectory(t *testing.T) {
+	for _, test := range []struct {
+		manifests []string
+		expected  string
+	}{
+		{[]string{"m1:5", "m1:6"}, "m1-5-0"},
+		{[]string{"m1:5", "m1:5 m1:6", "m1:6"}, "m1-6-0"},
+		{[]string{"m1:5", "m1:6", "m1:6 m1:7", "m1:6 m1:5"}, "m1-5-0 m1-7-0"},
+	} {
+		for _, staysLegacy := range []bool{false, true} {
+			h := newLegacyHistory(t, test.manifests...)
+			h.loseVersions(len(test.manifests) - 1)
+			h.isLegacy = staysLegacy
+			h.applyManifests(test.manifests[len(test.manifests)-1])
+			h.expectDirectories(test.expected)
+		}
+	}
 }
 
 // newHistoryWithPassedRow declares one instance on m1, with the data of db-5-0, in the row that a sibling had with db-6-0.

@@ -373,6 +373,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A recovery from a backup started a moved instance a second time](repair-107-recover-undoes-a-move.md)
 - [A renamed machine refused a launch beside a sibling's directory](repair-111-renamed-machine-refuses-a-launch.md)
 - [A new machine name, address and port gave an instance an empty directory](test-undeclared-rename-starts-empty.md)
+- [A recovered plan without UIDs gave an instance another's directory](test-recovered-plan-without-uids-gives-another-directory.md)
 - [A rollback across the upgrade lost an instance's directory](repair-122-rollback-across-the-upgrade.md)
 - [A machine that missed the upgrade gave a new instance its sibling's data](repair-122-absent-machine-gives-sibling-data.md)
 - [An instance that was declared again got an empty or an older directory](test-forgotten-instance-misses-its-directory.md)

@@ -54,6 +54,11 @@ type instanceKey struct {
 
 func (r *Request) getKey() instanceKey { return instanceKey{r.UID, r.ReplacementNumber} }
 
+// isCheckWaived reports whether an operator has accepted the directory name beside data whose owner is unknown.
+func (r *Request) isCheckWaived(name string) bool {
+	return r.Choice == region.ChoiceNewData || r.Choice == region.ChoiceChecked || string(r.Choice) == name
+}
+
 // assignment gives a directory to one instance.
 type assignment struct {
 	name     string
@@ -364,8 +369,7 @@ func (a *assigner) checkUnknownData(r *Request, assigned *assignment) error {
 		}
 	}
 	hasOtherPort := assigned.isOwned && assigned.formerPort != r.Port
-	isWaived := r.Choice == region.ChoiceNewData || r.Choice == region.ChoiceChecked || string(r.Choice) == assigned.name
-	if !r.MayHaveData || r.ReplacementNumber != 0 || r.IsRemoved || isWaived || !assigned.isNew && !hasOtherPort {
+	if !r.MayHaveData || r.ReplacementNumber != 0 || r.IsRemoved || r.isCheckWaived(assigned.name) || !assigned.isNew && !hasOtherPort {
 		return nil
 	}
 	unknown := slices.DeleteFunc(slices.Clone(a.directories), func(d *directory) bool {

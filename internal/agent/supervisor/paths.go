@@ -78,9 +78,13 @@ func (s *Supervisor) getDirectoryName(instance region.InstanceID) string {
 // claimDataDirectory is prepareDataDirectory for a launch.
 func (a *attempt) claimDataDirectory() error {
 	if !strings.HasPrefix(a.paths.directoryName, a.spec.formatLegacyPrefix()) {
-		if err := a.supervisor.directories.Claim(getDirectoryUser(a.grant.Instance), a.paths.directoryName); errors.Is(err, instancedir.ErrReassigned) {
+		store, user := a.supervisor.directories, getDirectoryUser(a.grant.Instance)
+		if err := store.Claim(user, a.paths.directoryName); errors.Is(err, instancedir.ErrReassigned) {
 			return errLaunchBlocked // the next grant gets that directory
 		} else if err != nil {
+			return err
+		}
+		if err := store.RecordLaunch(user, a.paths.directoryName, a.grant.Generation); err != nil {
 			return err
 		}
 	}
