@@ -20,10 +20,11 @@ create_disk() {
 }
 
 # boot_machine DATE EXPECTED_LINE [QEMU_ARGUMENT...]
+# Without norandmaps, the emulator stalls a CPU for tens of seconds under memory pressure (journal/agent-protection.md).
 boot_machine() {
   timeout 900 qemu-system-x86_64 -accel tcg -m 1024 -nic none -display none -serial stdio -no-reboot -rtc "base=$1" \
     -drive "file=$work_directory/disk,format=raw,if=virtio${drive_options:-}" -kernel "$root"/boot/vmlinuz-* -initrd "$work_directory/initrd" "${@:3}" \
-    -append 'root=/dev/vda rootfstype=ext4 rw console=ttyS0 quiet panic=-1 systemd.show_status=false systemd.getty_auto=no' </dev/null |
+    -append 'root=/dev/vda rootfstype=ext4 rw console=ttyS0 quiet norandmaps panic=-1 systemd.show_status=false systemd.getty_auto=no' </dev/null |
     tee "$work_directory/console"
   grep -q "$2" "$work_directory/console"
 }
