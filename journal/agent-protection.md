@@ -23,13 +23,45 @@ Real, in QEMU under software emulation: 2 CPUs, 1 GiB, 200 disk operations a sec
 | `b72c9077` | Suspended throughout; 35 of 35 lookups failed | |
 | `Nice=-20`, real-time I/O, a low OOM score, the used pages locked | 3 and 1 suspensions; 22 of 525 and 4 of 392 lookups failed | Threads were runnable in most samples: a weight gives a share, not a latency. A fault on code that had never run took 6 s. |
 | Also `SCHED_RR`, and all code locked | The OOM killer ended the agent | See below. |
-| Also `vfork` (chosen), after an upgrade from `b72c9077` with running instances | No suspension; 0 of 727 lookups failed, and the slowest took 0.8 s | Pressure of 98% for CPU, 99% for memory and 87% for I/O. The OOM killer ended 14 processes of instances. |
+| Also `vfork`, after an upgrade from `b72c9077` with running instances | No suspension; 0 of 727 lookups failed, and the slowest took 0.8 s | Pressure of 98% for CPU, 99% for memory and 87% for I/O. The OOM killer ended 14 processes of instances. |
 | The same without an upgrade, three runs | 2, 2 and 5 suspensions; 12 of 517, 22 of 404 and 45 of 301 failed | The machine's kernel logged a soft lockup of over 20 s in a process of an instance, and the sampler stood still too. `vm.compact_unevictable_allowed=0` in the second changed nothing. |
-| With half of the memory load | 2 suspensions; 35 of 561 failed | The same lockup. Its cause is unknown: it may be the emulator, but the two runs of `b72c9077` logged none. |
+| With half of the memory load | 2 suspensions; 35 of 561 failed | The same lockup. The two runs of `b72c9077` logged none, so `SCHED_RR` was suspected, wrongly. |
 | Three runs beside other heavy work on the host | 1, 2 and 4 suspensions; 4 of 357, 14 of 360 and 32 of 330 failed | In the two with the sampler, it stood still for up to 4 s without memory pressure. |
 | With 1 busy loop for each instance instead of 8 | No suspension; 0 of 746 failed. `b72c9077`: suspended, and 35 of 35 failed. | Pressure of 97%, 84% and 95%, and 15 processes ended. |
 
-So the protection is shown in two runs, and not reliably. It needs a repetition on an idle host, or on hardware.
+## The soft lockup
+
+The same script, with QEMU 7.2 and Linux 6.1, up to 8 machines at a time on 2 cores each of a 32-core host with a load average of 50 to 110.
+
+| agent | soft lockups logged | suspensions | failed lookups |
+| --- | --- | --- | --- |
+| `SCHED_RR` | 5, 2, 2 | 2, 3, 1 | 43 of 153, 61 of 226, 50 of 207 |
+| The normal policy, with the other priorities | 1, 3, 8, 6 | 1, 1, 2, 3 | 38 of 160, 35 of 114, 33 of 233, 43 of 270 |
+| No priority, locked memory or `CPUWeight=` | 5 | 1 | 37 of 38 |
+
+So no priority causes it. All 12 traces that were captured are in `clear_page_rep`, which zeroes one page, in unrelated processes. Meanwhile `perf` on the host found over 90% of the samples of a stalled CPU's thread in 256 bytes of QEMU's own code.
+With `norandmaps` on the kernel's command line, 0 of 11 runs logged a lockup, against 8 of 8 without. `deploy/test/machine.sh` now sets it; the load and the limits are unchanged.
+The likely mechanism, not confirmed because that QEMU has no symbols: it translates a page of code again for each randomized address, and searches all those translations at each store once the kernel reuses the page.
+
+## The CPU policy
+
+With `norandmaps`, and otherwise as above. The machine's kernel has no EEVDF, so a short `sched_runtime` was not tried.
+
+| policy | suspensions | failed lookups | slowest lookup, in s (the timeout is 5) |
+| --- | --- | --- | --- |
+| Normal (chosen) | 2, 2, 1, 2, 1 | 12 of 498, 21 of 433, 13 of 584, 20 of 581, 11 of 674 | 4.7, 5, 5, 5, 5 |
+| `SCHED_RR` by a drop-in | 0, 0, 0 | 0 of 655, 667 and 660 | 1.2, 1.0, 0.5 |
+| `SCHED_RR` by `chrt` in the unit | 0, 0, 0 | 0 of 708, 712 and 713 | 0.09, 0.12, 0.08 |
+
+Then, without the instances' load, 4 local connections at the default priority pipelined HTTP lookups (`yes` into a socket) beside 2 busy loops in another unit than the agent's. One machine for each policy, three intervals of 15 s:
+
+| policy | the agent's share of both CPUs | the loops' share | the loops' share before the flood |
+| --- | --- | --- | --- |
+| Normal | 47, 48, 47% | 45, 42, 45% | 93% |
+| `SCHED_RR` | 95, 95, 95%, which is the kernel's limit | 1.5, 2.9, 2.6% | 95% |
+
+`SCHED_RR` prevents the suspensions, but lets any process that reaches the unauthenticated port starve a small host. A suspension of a machine that is thrashing does less harm, so the policy is an [optional drop-in](../docs/operations.md#the-units), and the shipped unit fails the script.
+To have both, only the threads that exchange heartbeats and the view may be real-time. Go does not confine goroutines to a set of threads, so lookups would need a process of their own, or a CPU budget. Neither is built, and nothing was measured on hardware.
 
 ## The OOM score
 
@@ -41,4 +73,4 @@ In `BenchmarkLaunch/burst` a launch then took 3.57, 3.60 and 3.62 ms instead of 
 
 ## Costs
 
-The locked executable adds about 12 MiB to the resident set, which the agent and the holder share. A flood of lookups or of output is served at real-time priority, on at most 4 cores and 1 core.
+The locked executable adds about 12 MiB to the resident set, which the agent and the holder share. A flood of lookups or of output is served at the agent's priority, on at most 4 cores and 1 core.

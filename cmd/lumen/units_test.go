@@ -62,3 +62,12 @@ func TestShippedFilesKeepTheirSettings(t *testing.T) {
 		}
 	}
 }
+
+// The agent serves unauthenticated lookups, so a real-time CPU policy would let any local process starve the host.
+func TestAgentUnitSetsNoRealTimeCPUPolicy(t *testing.T) {
+	for line := range strings.Lines(readFiles(t, "deploy/systemd/lumen-agent.service")) {
+		if !strings.HasPrefix(line, "#") && (strings.Contains(line, "chrt") || strings.HasPrefix(line, "CPUSchedulingPolicy=")) {
+			t.Errorf("lumen-agent.service sets a CPU policy: %s", line)
+		}
+	}
+}

@@ -11,7 +11,8 @@ import (
 	"lumen.example/lumen.git/internal/agent/fork"
 )
 
-// The agent's unit gives it real-time classes for CPU and I/O, a negative nice value and a negative OOM score (journal/agent-protection.md).
+// The agent's unit gives it the real-time I/O class, a negative nice value and a negative OOM score, and a drop-in may add a
+// real-time CPU policy (journal/agent-protection.md).
 //
 // Invariant: no command but the state holder begins with a priority above the kernel's default. A lower one is inherited.
 
