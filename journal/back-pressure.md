@@ -20,7 +20,7 @@ So a launch that took longer than the gaps between the leader's postponements wa
 The agent spaces its launches by 32 times the lateness of its own timers, at most 4 s. A start of a small service goes first, and may exceed that rate by 4 launches. A waiting bulk start still gets one launch in each such burst, since crash loops starved it in the first version.
 While the queue would take over a second, heartbeats say so, and the leader adds no start of a bulk service there. The grants wait in `agent.Core`, so stops, holds and the gate apply to them as to any other.
 
-500 machines on 3 cores, seed 78, four such fleets at once; the simulation takes 283.6 s.
+500 machines on 3 cores, seed 78, six fleets at once; the simulation takes 283.6 s.
 
 | bound | `serving_seconds` | suspensions | one instance's lookups, p99 | gate to first launch without a limit, p50 |
 | --- | ---: | ---: | ---: | ---: |
@@ -54,7 +54,7 @@ With 2,000 machines, it and the bound together took the agents from 1,405 to 1,0
 
 ## What stands in the way
 
-At 167 machines for each core, about 1,000 suspensions remain in a run of 2,000. A trace of the leader's sweeps shows them in three bursts of about 10 s. Each begins with whole relay groups whose views lag by seconds while their heartbeats still arrive.
+At 167 machines for each core, 28 to 1,400 suspensions remain in a run of 2,000. A trace of the leader's sweeps shows them in three bursts of about 10 s. Each begins with whole relay groups whose views lag by seconds while their heartbeats still arrive.
 So the relays are probably starved first: each gets the share of one agent. The lateness of timers understates the queue, because the kernel prefers a thread that wakes.
 In the first burst machines are still booting, and each late one holds the watermark for 4 s. That delays the critical chain by 6 to 14 s, which is most of the gap to the simulation.
 Untried: `--agent-nice -20`, and a longer interval on a machine that relays.
