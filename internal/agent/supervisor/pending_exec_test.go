@@ -35,8 +35,12 @@ func createLeasedProgram(t *testing.T, script string) (path string, lease *os.Fi
 	return path, lease
 }
 
+// isExecWaiting may run beside the Close of lease, and is true after it.
 func isExecWaiting(lease *os.File) bool {
-	kind, _ := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0)
+	kind := unix.F_UNLCK
+	if raw, err := lease.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { kind, _ = unix.FcntlInt(descriptor, unix.F_GETLEASE, 0) }) // fails after Close
+	}
 	return kind != unix.F_WRLCK
 }
 
