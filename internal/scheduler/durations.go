@@ -33,7 +33,8 @@ type durationSample struct {
 	unfinished    []sampledStart
 	finishedTotal time.Duration
 	finishedCount int
-	isCold        bool // the service had no ready instance at the first grant
+	isCold        bool          // the service had no ready instance at the first grant
+	priorRecord   time.Duration // the ledger's record at that grant, or 0
 }
 
 type sampledStart struct {
@@ -50,7 +51,10 @@ func (s *durationSampler) beginSample(id region.InstanceID) {
 		return
 	}
 	if count == 0 {
-		sample.isCold = s.state.ReadySet().CountReady(service) == 0
+		sample.isCold, sample.priorRecord = s.state.ReadySet().CountReady(service) == 0, 0
+		if s.state.HasRecordedDuration(service) {
+			sample.priorRecord = s.state.GetExpectedDuration(service)
+		}
 	}
 	sample.unfinished = append(sample.unfinished, sampledStart{id, s.state.Time()})
 	s.instances[id].isSampled = true

@@ -70,3 +70,30 @@ func TestRestartBesideRunningInstancesIsNotRecorded(t *testing.T) {
 		t.Errorf("GetExpectedDuration = %v, expected about 1m", actual)
 	}
 }
+
+func TestContradictedRecordsYieldToTheEstimates(t *testing.T) {
+	body := formatOneMachine(1) + `
+  - {name: base, start_estimate: 40m, machines: [m1]}
+  - {name: short, start_estimate: 20s, depends_on: [base], machines: [m1]}
+  - {name: long, start_estimate: 10m, depends_on: [base], machines: [m1]}`
+	for baseDuration, expectedFirst := range map[time.Duration]string{3 * time.Second: "short", 40 * time.Minute: "long"} {
+		l := newTestLeader(t, PolicyDefault, body)
+		for _, start := range []struct {
+			service  string
+			duration time.Duration
+		}{{"base", 0}, {"long", 0}, {"short", 3 * time.Second}} {
+			l.expectStarting(startCounts{start.service: 1})
+			l.advanceTime(start.duration)
+			l.reportStarts(start.service, region.PhaseRunning)
+		}
+		l.advanceTime(time.Second)
+
+		l.restartFromSnapshot(body)
+		l.expectStarting(startCounts{"base": 1})
+		l.advanceTime(baseDuration / 2)
+		l.applyBatch(ledger.Batch{}) // the samples follow the ledger time
+		l.advanceTime(baseDuration / 2)
+		l.reportStarts("base", region.PhaseRunning)
+		l.expectStarting(startCounts{expectedFirst: 1})
+	}
+}

@@ -79,9 +79,9 @@ func (d *demand) getYield() float64 { return d.work / (d.steady + 1) }
 
 func (f *forecast) update(s *Scheduler) {
 	f.capacity, f.total, f.pending = max(1, s.getBottleneckCapacity()), demand{}, f.pending[:0]
-	bias := s.computeEstimateBias()
+	bias, areRecordsTrusted := s.computeEstimateBias(), s.AreRecordsTrusted()
 	for _, id := range f.plan.Order {
-		f.updateDemand(s, id, bias)
+		f.updateDemand(s, id, bias, areRecordsTrusted)
 	}
 	f.updateGateTimes(s)
 	f.pending = sortByScore(f.pending, func(id region.ServiceID) score { return score{value: f.services[id].single.getYield()} })
@@ -93,11 +93,11 @@ func (f *forecast) update(s *Scheduler) {
 	f.updateDrainSeconds()
 }
 
-func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64) {
+func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64, areRecordsTrusted bool) {
 	service, tracked, predicted := &f.plan.Services[id], &s.services[id], &f.services[id]
-	expected := s.state.GetExpectedDuration(id)
-	if !s.state.HasRecordedDuration(id) {
-		expected = time.Duration(bias * float64(expected))
+	expected := time.Duration(bias * float64(service.StartEstimate))
+	if areRecordsTrusted && s.state.HasRecordedDuration(id) {
+		expected = s.state.GetExpectedDuration(id)
 	}
 	*predicted = serviceForecast{startSeconds: s.predictDuration(id, expected).Seconds(), pendingCount: float64(tracked.pooledIdleCount)}
 	predicted.single = computeStartDemand(s.bottleneck.kind, service, predicted.startSeconds)

@@ -38,6 +38,8 @@ type Input struct {
 	State        *ledger.State
 	Starts       []ObservedStarts // by service
 	StartSamples []StartSample
+	// IgnoresRecords is set once this recovery has contradicted the recorded durations.
+	IgnoresRecords bool
 	// BootAges has the time since each machine's boot, where that was seen.
 	BootAges []float64
 	// GetAge returns the time since an instance entered its phase.

@@ -112,7 +112,7 @@ func (m *model) addInstances(q *queues, id region.ServiceID, pending [3][]region
 	modeled.startSeconds = max(estimateStartSeconds(state, id), minStartSeconds) * m.meanServiceRatio
 	if observed := m.input.Starts[id]; observed.Count > 0 {
 		modeled.startSeconds = observed.getMeanSeconds()
-	} else if state.HasRecordedDuration(id) {
+	} else if state.HasRecordedDuration(id) && !m.input.IgnoresRecords {
 		modeled.startSeconds = state.GetExpectedDuration(id).Seconds()
 	} else {
 		modeled.isEstimated = true

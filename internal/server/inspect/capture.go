@@ -28,6 +28,8 @@ type Capture struct {
 	admission  scheduler.Admission
 	losses     scheduler.Losses
 	backlogs   *bitset.BitSet // by machine
+
+	ignoresRecords bool // as in forecast.Input
 }
 
 // NewCapture allocates and touches the memory for instanceCount instances. Call it without the lock.
@@ -43,6 +45,7 @@ func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledge
 	c.now, c.elapsed = tracker.getTick(now), tracker.speed.ToScenario(ledgerTime-state.FindPresentStart().Time)
 	c.ledger, c.admission = state.Clone(c.buffer), planner.CaptureAdmission()
 	c.ledgerTime, c.losses, c.backlogs = ledgerTime, planner.CaptureLosses(now), planner.CaptureLaunchBacklogs()
+	c.ignoresRecords = !planner.AreRecordsTrusted()
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)

@@ -12,7 +12,7 @@ import (
 func (d *Diagnosis) buildForecastInput() forecast.Input {
 	keys := column.Map(d.blockers, func(found blocker) blockerKey { return found.blockerKey }) // they fit the CPU cache
 	input := forecast.Input{
-		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge,
+		State: d.state, Starts: d.capture.services, StartSamples: d.capture.startSamples, GetAge: d.getAge, IgnoresRecords: d.capture.ignoresRecords,
 		// A slow start or a late machine may still finish, and the forecast judges when.
 		IsExcluded: func(id region.InstanceID) bool {
 			found := keys[d.getInstanceBlocker(id)]
