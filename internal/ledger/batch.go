@@ -47,6 +47,8 @@ type Batch struct {
 	Generation     region.Generation // raises the generation to this value
 	Durations      []StartDuration
 	FailureResets  []region.InstanceID // their counts of failed attempts become 0
+	ObservedEdges  []ObservedEdge
+	DroppedEdges   []ServicePair // observed edges that an instance has become ready without
 	Waivers        []Waiver
 	LocalWaivers   []LocalWaiver
 	Replacements   ReplacementCommands
@@ -66,7 +68,8 @@ func (b *Batch) getVersion() Version { return cmp.Or(b.Version, LatestVersion) }
 func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
-		len(b.LocalWaivers) + len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates)
+		len(b.LocalWaivers) + len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates) +
+		len(b.ObservedEdges) + len(b.DroppedEdges)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -85,6 +88,8 @@ type Changes struct {
 	Services         []region.ServiceID  // it became or stopped being ready or failed
 	MinReadies       []region.ServiceID  // its min_ready was lowered or restored, other than by a plan change
 	Waivers          []plan.EdgeID
+	ObservedEdges    []ObservedEdge // it was added, or recorded again
+	DroppedEdges     []ServicePair  // other than by a plan change
 	Rejected         []RejectedGrant
 	Preempted        []region.Grant      // the victims of the preemptions that took effect
 	Evicted          []region.Grant      // of the replacements that were told to stop for a declared instance
@@ -197,6 +202,7 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.changes.GenerationRaised = true
 	}
 	s.durations = s.durations.addRecords(batch.Durations)
+	s.applyObservedEdges(batch.ObservedEdges, batch.DroppedEdges)
 	for _, waiver := range batch.Waivers {
 		if s.AcceptsWaiver(waiver) {
 			s.setWaiver(waiver.Edge, waiver.Cause)

@@ -40,6 +40,8 @@ func (b *Batch) Encode() []byte {
 		Generation:        uint32(b.Generation),
 		Durations:         encodeDurations(b.Durations),
 		FailureResets:     column.Convert[uint32](b.FailureResets),
+		ObservedEdges:     column.Map(b.ObservedEdges, ObservedEdge.encode),
+		DroppedEdges:      column.Map(b.DroppedEdges, ServicePair.encode),
 		WaiverEdges:       column.Map(b.Waivers, func(w Waiver) uint32 { return uint32(w.Edge) }),
 		WaiverCauses:      column.Map(b.Waivers, func(w Waiver) byte { return byte(w.Cause) }),
 		LocalWaivers:      column.Map(b.LocalWaivers, LocalWaiver.encode),
@@ -132,6 +134,12 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		return nil, err
 	}
 	batch.LocalWaivers = localWaivers
+	if batch.ObservedEdges, err = decodeObservedEdges(compiled, message.ObservedEdges); err != nil {
+		return nil, err
+	}
+	if batch.DroppedEdges, err = decodeServicePairs(compiled, message.DroppedEdges); err != nil {
+		return nil, err
+	}
 	return batch, nil
 }
 

@@ -32,6 +32,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 	resetReusedRows(&carried, reused, added)
 	s.carryStops(next, &carried, reused.Instances)
 	carried.lowered, carried.waivedMachines = s.carryMinReadies(next), s.carryWaivedMachines(next)
+	carried.observedEdges = s.carryObservedEdges(next)
 	return carried
 }
 
@@ -111,7 +112,7 @@ func (s *State) CarryBudgets(next *plan.Plan) []region.Milliwatts {
 func (s *State) carryWaivers(next *plan.Plan) []WaiverCause {
 	causes := map[plan.Edge]WaiverCause{}
 	for id, cause := range s.waivers {
-		if cause != NotWaived {
+		if cause != NotWaived && cause != WaivedByCycle { // next may lack the cycle; otherwise the leader waives it again
 			causes[s.plan.Edges[id]] = cause
 		}
 	}

@@ -31,6 +31,7 @@ func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 	s.durations = s.durations.addRecords(slices.DeleteFunc(lost.ListDurations(), func(duration StartDuration) bool {
 		return !compiled.HasService(duration.Service, lost.plan.Services[duration.Service].Name)
 	}))
+	s.observedEdges = lost.carryObservedEdges(compiled)
 	s.KeepRestrictions(compiled, lost)
 	if lost.plan.Revision != compiled.Revision {
 		s.holdPossibleTakeovers(compiled)

@@ -14,7 +14,7 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests",
+			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests observedEdges",
 			"replaced by a pause, unless removed": "stopRecords",
 			"may be outdated and permits starts":  "waivers waivedMachines lowered",
 			"belongs to the new epoch":            "index term termIndex generation version recentWaivers formerWaivers",

@@ -57,6 +57,7 @@ func (s *Snapshot) Encode() []byte {
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
 		WaiverCauses:        column.Convert[byte](s.waivers),
 		LocalWaivers:        s.waivedMachines.encode(),
+		ObservedEdges:       column.Map(s.observedEdges, ObservedEdge.encode),
 		UnplannedCallers:    s.encodeUnplannedCallers(),
 		Plans:               s.plans.encode(),
 		Durations:           encodeDurations(s.ListDurations()),
@@ -120,6 +121,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	observed, err := decodeObservedEdges(compiled, message.ObservedEdges)
+	if err != nil {
+		return nil, err
+	}
 	lowered, err := decodeMinReadies(compiled, message.LoweredMinReadies)
 	if err != nil {
 		return nil, err
@@ -170,6 +175,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		machines:       column.Map(message.Machines, decodeMachine),
 		budgets:        column.Convert[region.Milliwatts](message.BudgetMilliwatts),
 		waivedMachines: limits,
+		observedEdges:  observed,
 		waivers:        column.Convert[WaiverCause](message.WaiverCauses),
 		plans:          plans,
 		durations:      durationTable(nil).addRecords(durations),

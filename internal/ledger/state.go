@@ -77,6 +77,7 @@ type records struct {
 	recentWaivers    []edgeKey // sorted: what operators have waived since the latest outage; never modified, so copies may share it
 	formerWaivers    []edgeKey // the recentWaivers of chronology.formerOutage
 	waivedMachines   waivedMachines
+	observedEdges    observedEdges
 	archivedRequests []archivedRequest // only ever appended to, so copies may share it
 	hasHandedOver    bool              // so the region has a normal scheduler; false before Version3
 

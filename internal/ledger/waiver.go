@@ -17,6 +17,7 @@ const (
 	WaivedByFailure
 	WaivedByTimeout
 	WaivedByOperator
+	WaivedByCycle // observed edges close a cycle through it; needs Version4
 )
 
 // Waiver suspends one soft edge.
@@ -31,7 +32,8 @@ func (s *State) GetWaiver(edge plan.EdgeID) WaiverCause { return s.waivers[edge]
 // AcceptsWaiver reports whether the edge is soft and in force, and the cause holds. Only the
 // leader has a clock, so a timeout is taken on trust while the target is not ready.
 func (s *State) AcceptsWaiver(waiver Waiver) bool {
-	return s.plan.Edges[waiver.Edge].Soft && !s.IsWaivedEverywhere(waiver.Edge) && s.HasCause(waiver)
+	return s.plan.Edges[waiver.Edge].Soft && !s.IsWaivedEverywhere(waiver.Edge) && s.HasCause(waiver) &&
+		(waiver.Cause != WaivedByCycle || len(s.FindObservedCycle(waiver.Edge)) > 0)
 }
 
 // HasCause reports whether the state of the edge's target justifies the waiver.

@@ -438,6 +438,8 @@ type LedgerBatch struct {
 	FailureResets     []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
 	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
 	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
+	ObservedEdges     []*ObservedEdge        `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
+	DroppedEdges      []*ObservedEdge        `protobuf:"bytes,421,rep,name=dropped_edges,json=droppedEdges,proto3" json:"dropped_edges,omitempty"` // only service and dependency
 	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	SyncUpdates       []*SyncUpdate          `protobuf:"bytes,320,rep,name=sync_updates,json=syncUpdates,proto3" json:"sync_updates,omitempty"`
 	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
@@ -642,6 +644,20 @@ func (x *LedgerBatch) GetDurations() *StartDurations {
 	return nil
 }
 
+func (x *LedgerBatch) GetObservedEdges() []*ObservedEdge {
+	if x != nil {
+		return x.ObservedEdges
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetDroppedEdges() []*ObservedEdge {
+	if x != nil {
+		return x.DroppedEdges
+	}
+	return nil
+}
+
 func (x *LedgerBatch) GetTrustChanges() []*TrustChange {
 	if x != nil {
 		return x.TrustChanges
@@ -705,6 +721,106 @@ func (x *LedgerBatch) GetGates() *GateCommands {
 	return nil
 }
 
+type ObservedEdge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Dependency    uint32                 `protobuf:"varint,2,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	Evidence      uint32                 `protobuf:"varint,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	IsIdentified  bool                   `protobuf:"varint,4,opt,name=is_identified,json=isIdentified,proto3" json:"is_identified,omitempty"`
+	Ordinal       uint32                 `protobuf:"varint,5,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	InstanceCount uint32                 `protobuf:"varint,6,opt,name=instance_count,json=instanceCount,proto3" json:"instance_count,omitempty"`
+	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Time          int64                  `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObservedEdge) Reset() {
+	*x = ObservedEdge{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObservedEdge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObservedEdge) ProtoMessage() {}
+
+func (x *ObservedEdge) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObservedEdge.ProtoReflect.Descriptor instead.
+func (*ObservedEdge) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ObservedEdge) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetDependency() uint32 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetEvidence() uint32 {
+	if x != nil {
+		return x.Evidence
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetIsIdentified() bool {
+	if x != nil {
+		return x.IsIdentified
+	}
+	return false
+}
+
+func (x *ObservedEdge) GetOrdinal() uint32 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetInstanceCount() uint32 {
+	if x != nil {
+		return x.InstanceCount
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ObservedEdge) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type GateCommands struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SurgeMachines   []uint32               `protobuf:"varint,1,rep,packed,name=surge_machines,json=surgeMachines,proto3" json:"surge_machines,omitempty"`
@@ -716,7 +832,7 @@ type GateCommands struct {
 
 func (x *GateCommands) Reset() {
 	*x = GateCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +844,7 @@ func (x *GateCommands) String() string {
 func (*GateCommands) ProtoMessage() {}
 
 func (x *GateCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[6]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +857,7 @@ func (x *GateCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateCommands.ProtoReflect.Descriptor instead.
 func (*GateCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GateCommands) GetSurgeMachines() []uint32 {
@@ -776,7 +892,7 @@ type PowerEvidence struct {
 
 func (x *PowerEvidence) Reset() {
 	*x = PowerEvidence{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +904,7 @@ func (x *PowerEvidence) String() string {
 func (*PowerEvidence) ProtoMessage() {}
 
 func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[7]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +917,7 @@ func (x *PowerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence.ProtoReflect.Descriptor instead.
 func (*PowerEvidence) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
@@ -839,7 +955,7 @@ type MachineContact struct {
 
 func (x *MachineContact) Reset() {
 	*x = MachineContact{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +967,7 @@ func (x *MachineContact) String() string {
 func (*MachineContact) ProtoMessage() {}
 
 func (x *MachineContact) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[8]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +980,7 @@ func (x *MachineContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineContact.ProtoReflect.Descriptor instead.
 func (*MachineContact) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MachineContact) GetBootIndex() uint64 {
@@ -914,7 +1030,7 @@ type RebootLoop struct {
 
 func (x *RebootLoop) Reset() {
 	*x = RebootLoop{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1042,7 @@ func (x *RebootLoop) String() string {
 func (*RebootLoop) ProtoMessage() {}
 
 func (x *RebootLoop) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[9]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1055,7 @@ func (x *RebootLoop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebootLoop.ProtoReflect.Descriptor instead.
 func (*RebootLoop) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebootLoop) GetCount() uint32 {
@@ -977,7 +1093,7 @@ type Preemption struct {
 
 func (x *Preemption) Reset() {
 	*x = Preemption{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1105,7 @@ func (x *Preemption) String() string {
 func (*Preemption) ProtoMessage() {}
 
 func (x *Preemption) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[10]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1118,7 @@ func (x *Preemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preemption.ProtoReflect.Descriptor instead.
 func (*Preemption) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Preemption) GetBeneficiary() uint32 {
@@ -1054,7 +1170,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1182,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[11]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1195,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -1135,7 +1251,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1263,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1276,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -1240,7 +1356,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1368,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1381,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1308,7 +1424,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1436,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1449,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1376,7 +1492,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1504,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1517,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1488,7 +1604,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1616,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1629,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1563,7 +1679,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1691,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1704,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -1648,6 +1764,7 @@ type LedgerSnapshot struct {
 	Chronology             *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
 	Durations              *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
+	ObservedEdges          []*ObservedEdge           `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
 	Trust                  *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Sync                   *SyncRecord               `protobuf:"bytes,320,opt,name=sync,proto3" json:"sync,omitempty"`
 	Plans                  *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
@@ -1660,7 +1777,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1789,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1802,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1919,6 +2036,13 @@ func (x *LedgerSnapshot) GetDurations() *StartDurations {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetObservedEdges() []*ObservedEdge {
+	if x != nil {
+		return x.ObservedEdges
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetTrust() *Trust {
 	if x != nil {
 		return x.Trust
@@ -1972,7 +2096,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2108,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2121,7 @@ func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerEvidence_OffReading.ProtoReflect.Descriptor instead.
 func (*PowerEvidence_OffReading) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *PowerEvidence_OffReading) GetTargetKind() uint32 {
@@ -2050,7 +2174,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2186,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2199,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2259,7 +2383,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"=\n" +
 	"\vLocalWaiver\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
-	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x95\v\n" +
+	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x93\f\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2288,7 +2412,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"maxSilence\x12%\n" +
 	"\x0efailure_resets\x18P \x03(\rR\rfailureResets\x12\x12\n" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
-	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12:\n" +
+	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12>\n" +
+	"\x0eobserved_edges\x18\xa4\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\robservedEdges\x12<\n" +
+	"\rdropped_edges\x18\xa5\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\fdroppedEdges\x12:\n" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x128\n" +
 	"\fsync_updates\x18\xc0\x02 \x03(\v2\x14.lumen.v1.SyncUpdateR\vsyncUpdates\x122\n" +
 	"\n" +
@@ -2298,7 +2424,18 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12#\n" +
 	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\x12?\n" +
 	"\x0epower_evidence\x18\x96\x01 \x01(\v2\x17.lumen.v1.PowerEvidenceR\rpowerEvidence\x12-\n" +
-	"\x05gates\x18\x84\x02 \x01(\v2\x16.lumen.v1.GateCommandsR\x05gates\"|\n" +
+	"\x05gates\x18\x84\x02 \x01(\v2\x16.lumen.v1.GateCommandsR\x05gates\"\xf4\x01\n" +
+	"\fObservedEdge\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x02 \x01(\rR\n" +
+	"dependency\x12\x1a\n" +
+	"\bevidence\x18\x03 \x01(\rR\bevidence\x12#\n" +
+	"\ris_identified\x18\x04 \x01(\bR\fisIdentified\x12\x18\n" +
+	"\aordinal\x18\x05 \x01(\rR\aordinal\x12%\n" +
+	"\x0einstance_count\x18\x06 \x01(\rR\rinstanceCount\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\b \x01(\x03R\x04time\"|\n" +
 	"\fGateCommands\x12%\n" +
 	"\x0esurge_machines\x18\x01 \x03(\rR\rsurgeMachines\x12)\n" +
 	"\x10surge_milliwatts\x18\x02 \x03(\x03R\x0fsurgeMilliwatts\x12\x1a\n" +
@@ -2385,7 +2522,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xfe\x13\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xbe\x14\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2428,7 +2565,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +
 	"chronology\x12?\n" +
 	"\x11unplanned_callers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\x10unplannedCallers\x126\n" +
-	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12%\n" +
+	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12>\n" +
+	"\x0eobserved_edges\x18\xa4\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\robservedEdges\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12)\n" +
 	"\x04sync\x18\xc0\x02 \x01(\v2\x14.lumen.v1.SyncRecordR\x04sync\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
@@ -2475,7 +2613,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2483,31 +2621,32 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*Callers)(nil),                  // 3: lumen.v1.Callers
 	(*LocalWaiver)(nil),              // 4: lumen.v1.LocalWaiver
 	(*LedgerBatch)(nil),              // 5: lumen.v1.LedgerBatch
-	(*GateCommands)(nil),             // 6: lumen.v1.GateCommands
-	(*PowerEvidence)(nil),            // 7: lumen.v1.PowerEvidence
-	(*MachineContact)(nil),           // 8: lumen.v1.MachineContact
-	(*RebootLoop)(nil),               // 9: lumen.v1.RebootLoop
-	(*Preemption)(nil),               // 10: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 11: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 12: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 13: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 14: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 15: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 16: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 17: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 18: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 19: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 20: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 21: lumen.v1.Control
-	(*TrustChange)(nil),              // 22: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 23: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 24: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 25: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 26: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 27: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 28: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 29: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 30: lumen.v1.LoweredMinReady
+	(*ObservedEdge)(nil),             // 6: lumen.v1.ObservedEdge
+	(*GateCommands)(nil),             // 7: lumen.v1.GateCommands
+	(*PowerEvidence)(nil),            // 8: lumen.v1.PowerEvidence
+	(*MachineContact)(nil),           // 9: lumen.v1.MachineContact
+	(*RebootLoop)(nil),               // 10: lumen.v1.RebootLoop
+	(*Preemption)(nil),               // 11: lumen.v1.Preemption
+	(*ReplacementCommands)(nil),      // 12: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 13: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 14: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 15: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 16: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 17: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 18: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 19: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 20: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 21: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 22: lumen.v1.Control
+	(*TrustChange)(nil),              // 23: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 24: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 25: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 26: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 27: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 28: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 29: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 30: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 31: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2516,40 +2655,43 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
-	21, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	14, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
-	22, // 8: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	23, // 9: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	24, // 10: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	25, // 11: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	11, // 12: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	10, // 13: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	7,  // 14: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	6,  // 15: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	19, // 16: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	16, // 17: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	17, // 18: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	20, // 19: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	4,  // 20: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
-	26, // 21: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	15, // 22: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 23: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	14, // 24: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	27, // 25: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	28, // 26: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	29, // 27: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	12, // 28: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	13, // 29: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	30, // 30: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	8,  // 31: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	8,  // 32: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	8,  // 33: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	9,  // 34: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	15, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	6,  // 8: lumen.v1.LedgerBatch.observed_edges:type_name -> lumen.v1.ObservedEdge
+	6,  // 9: lumen.v1.LedgerBatch.dropped_edges:type_name -> lumen.v1.ObservedEdge
+	23, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	24, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	25, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	26, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	12, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	11, // 15: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	8,  // 16: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	7,  // 17: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	20, // 18: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	17, // 19: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	18, // 20: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	21, // 21: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	4,  // 22: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
+	27, // 23: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	16, // 24: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 25: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	15, // 26: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	6,  // 27: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
+	28, // 28: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	29, // 29: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	30, // 30: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	13, // 31: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	14, // 32: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	31, // 33: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	9,  // 34: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	9,  // 35: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	9,  // 36: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	10, // 37: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2567,7 +2709,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ type Scheduler struct {
 	replacer     replacer
 	callerRounds callerRounds
 	preparer     *preparer
+	lookups      [][]region.Lookup // by machine
 
 	parking       parking
 	keptStarts    keptStarts
@@ -65,6 +66,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
 		needsPass:  true,
+		lookups:    make([][]region.Lookup, len(compiled.Machines)),
 		preemption: newPreemption(state),
 		pacing:     newPacing(compiled, config.Speed),
 	}

@@ -105,3 +105,37 @@ func findReachedPositions(g *Graph, positions []int) []positionRange {
 	}
 	return ranges
 }
+
+// FindShortestCycle returns the vertices of a shortest cycle through an arc, from its From on, or nil if it is on none.
+func (g *Graph) FindShortestCycle(index ArcIndex) []Vertex {
+	arc := g.Arcs[index]
+	parents := g.SearchBreadthFirst(arc.To)
+	if parents[arc.From] == NoArc {
+		return nil
+	}
+	cycle := []Vertex{arc.From}
+	for vertex := arc.From; vertex != arc.To; {
+		vertex = g.Arcs[parents[vertex]].From
+		cycle = append(cycle, vertex)
+	}
+	slices.Reverse(cycle[1:])
+	return cycle
+}
+
+// ListShortestCycles returns FindShortestCycle for each arc from firstArc on that has one. Arcs that give the same vertices share one.
+func (g *Graph) ListShortestCycles(firstArc ArcIndex) (cycles [][]Vertex) {
+	for _, component := range g.FindCyclicComponents() {
+		var vertexSets [][]Vertex
+		first, _ := slices.BinarySearch(component.ParentArcs, firstArc)
+		for index := first; index < len(component.ParentArcs); index++ {
+			cycle := component.FindShortestCycle(ArcIndex(index))
+			for position, vertex := range cycle {
+				cycle[position] = component.ParentVertices[vertex]
+			}
+			if sorted := slices.Sorted(slices.Values(cycle)); !slices.ContainsFunc(vertexSets, func(other []Vertex) bool { return slices.Equal(other, sorted) }) {
+				cycles, vertexSets = append(cycles, cycle), append(vertexSets, sorted)
+			}
+		}
+	}
+	return cycles
+}

@@ -218,6 +218,8 @@ func describeWaiver(cause ledger.WaiverCause) string {
 		return ", because its target has failed"
 	case ledger.WaivedByTimeout:
 		return ", because soft_timeout has passed"
+	case ledger.WaivedByCycle:
+		return ", because an observed edge closes a cycle through it"
 	default:
 		return " by an operator"
 	}
