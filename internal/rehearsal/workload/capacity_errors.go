@@ -13,12 +13,12 @@ import (
 
 const (
 	// limitedPathShare of the services begin a path of up to limitedPathLength services with a capacity.
-	limitedPathShare, limitedPathLength = 0.002, 2
+	limitedPathShare, limitedPathLength = 0.002, 3
 	// A capacity is this range of the instances that need it in one layer, which can start together.
 	minCapacityShare, maxCapacityShare = 0.25, 0.6
 )
 
-// addCapacities limits some of the services with the most dependents, and for each a dependency of it.
+// addCapacities limits some of the services with the most dependents, and for each a chain of its dependencies.
 func (g *generator) addCapacities(actual *scenario.Scenario) {
 	services := correctManifest(g.declared, actual).Services
 	bursts := g.countLargestBursts(services)
@@ -45,12 +45,15 @@ func (g *generator) addCapacities(actual *scenario.Scenario) {
 			}
 		}
 	}
+	// Rotating through an odd number of ratios gives each region collapses with both kinds of probe.
+	ratios := []float64{0, 1.5, 1.5, 2, 3}
+	firstRatio := g.IntN(len(ratios))
 	for index, id := range slices.Sorted(maps.Keys(limited)) {
 		// At min_ready it must still admit two quorum groups.
 		least := (2*maxQuorumSize*len(services[id].Instances) + services[id].MinReady - 1) / services[id].MinReady
 		actual.Capacities = append(actual.Capacities, scenario.Capacity{
 			Service: id, Starts: float64(max(least, scaleCount(bursts[id], g.drawUniform(minCapacityShare, maxCapacityShare)))),
-			CollapseRatio: drawElement(g.random, []float64{0, 1.5, 1.5, 2, 3}),
+			CollapseRatio: ratios[(firstRatio+index)%len(ratios)],
 			Recovery:      g.drawBetween(30*time.Second, 90*time.Second), FailsProbes: index%2 == 1,
 		})
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	omittedEdgeShare = 0.05 // of the hard edges without scope: machine
 	silentEdgeShare  = 0.15 // of the omitted edges, which give no evidence
-	// Shares of the services: for needless lookups, and for each of chains, priority inversions and soft cycles.
+	// Shares of the services: for needless lookups, and for each of chains, priority inversions, soft cycles and hung starts.
 	needlessLookupShare, patternShare = 0.05, 0.002
 	chainLength                       = 3
 	// A service of at most this size may get a start_timeout. In a larger one the slowest start would make it useless.
@@ -26,6 +26,9 @@ var omittedBehaviors = []scenario.Behavior{
 	scenario.BehaviorExit, scenario.BehaviorExit, scenario.BehaviorExit, scenario.BehaviorHang, scenario.BehaviorHang,
 }
 
+// softCyclePathLengths are the numbers of hard edges on a cycle that a declared soft edge closes.
+var softCyclePathLengths = []int{1, 3, 5}
+
 // edge is a hard edge of the true region.
 type edge struct{ from, to region.ServiceID }
 
@@ -37,9 +40,9 @@ func (g *generator) addEdgeErrors(actual *scenario.Scenario) {
 		g.omitEdge(actual, closing, true)
 	}
 	g.addPriorityInversions(actual, patternCount)
-	for range patternCount {
+	for index := range patternCount {
 		g.omitChain(actual)
-		g.omitSoftCycleEdge(actual)
+		g.omitSoftCycleEdge(actual, softCyclePathLengths[index%len(softCyclePathLengths)])
 	}
 	edges := g.listLayeredEdges()
 	for _, index := range g.Perm(len(edges)) {
@@ -48,7 +51,8 @@ func (g *generator) addEdgeErrors(actual *scenario.Scenario) {
 		}
 		g.omitEdge(actual, edges[index], !g.drawBool(silentEdgeShare))
 	}
-	g.addNeedlessLookups(actual)
+	g.addNeedlessLookups(actual, patternCount)
+	g.addHungStarts(actual, patternCount)
 	slices.SortFunc(actual.Dependencies, func(a, b scenario.Dependency) int {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Target, b.Target))
 	})
@@ -90,32 +94,47 @@ func (g *generator) omitEdge(actual *scenario.Scenario, omitted edge, sendsLooku
 	actual.Dependencies = append(actual.Dependencies, scenario.Dependency{Service: omitted.from, Target: omitted.to, Behavior: behavior, SendsLookups: sendsLookups})
 }
 
-// findLatestPath returns the first path of length edges from a random service, each to the latest dependency of
+// findLatestPath returns the first suitable path of length edges from a random service, each to the latest dependency of
 // its source, or nil. Such an edge follows from no other, so its omission changes the order.
-func (g *generator) findLatestPath(length int) []edge {
+func (g *generator) findLatestPath(length int, isSuitable func([]edge) bool) []edge {
 	for _, first := range g.Perm(len(g.roles)) {
 		var path []edge
-		for from := region.ServiceID(first); len(g.listTargets(from)) > 0; from = path[len(path)-1].to {
-			if path = append(path, edge{from, slices.Max(g.listTargets(from))}); len(path) == length {
-				return path
-			}
+		for from := region.ServiceID(first); len(path) < length && len(g.listTargets(from)) > 0; from = path[len(path)-1].to {
+			path = append(path, edge{from, slices.Max(g.listTargets(from))})
+		}
+		if len(path) == length && isSuitable(path) {
+			return path
 		}
 	}
 	return nil
 }
 
 func (g *generator) omitChain(actual *scenario.Scenario) {
-	for _, link := range g.findLatestPath(chainLength) {
+	for _, link := range g.findLatestPath(chainLength, func([]edge) bool { return true }) {
 		g.omitEdge(actual, link, true)
 	}
 }
 
-// omitSoftCycleEdge omits a hard edge and declares the opposite soft one, so that each service waits for the other.
-func (g *generator) omitSoftCycleEdge(actual *scenario.Scenario) {
-	for _, link := range g.findLatestPath(1) {
-		g.omitEdge(actual, link, true)
-		g.addEdge(link.to, manifest.Dependency{Service: link.from, Soft: true})
+// omitSoftCycleEdge omits the first edge of a hard path, and declares a soft edge from its last service to its first.
+// The manifest then shows no cycle, so the plan keeps that edge, and each service waits for the next.
+func (g *generator) omitSoftCycleEdge(actual *scenario.Scenario, length int) {
+	if path := g.findLatestPath(length, func(path []edge) bool { return !g.hasOtherPath(path[0], path[length-1].to) }); path != nil {
+		g.omitEdge(actual, path[0], true)
+		g.addEdge(path[length-1].to, manifest.Dependency{Service: path[0].from, Soft: true})
 	}
+}
+
+// hasOtherPath reports whether declared edges other than excluded lead from its source to target.
+func (g *generator) hasOtherPath(excluded edge, target region.ServiceID) bool {
+	isVisited := map[region.ServiceID]bool{excluded.from: true}
+	for queue := []region.ServiceID{excluded.from}; len(queue) > 0 && !isVisited[target]; queue = queue[1:] {
+		for _, dependency := range g.declared.Services[queue[0]].DependsOn {
+			if !isVisited[dependency.Service] && (edge{queue[0], dependency.Service}) != excluded {
+				isVisited[dependency.Service], queue = true, append(queue, dependency.Service)
+			}
+		}
+	}
+	return isVisited[target]
 }
 
 // addPriorityInversions makes services of priority 0 need small ones of priority 4, which no other service needs.
@@ -145,9 +164,10 @@ func (g *generator) addPriorityInversions(actual *scenario.Scenario, count int) 
 	}
 }
 
-// addNeedlessLookups lets services ask for others of any layer, which they do not need.
-func (g *generator) addNeedlessLookups(actual *scenario.Scenario) {
-	for _, id := range g.Perm(len(g.roles))[:scaleCount(len(g.roles), needlessLookupShare)] {
+// addNeedlessLookups lets services ask for others of any layer, which they do not need. Among them are
+// slowCount slow ones, whose starts are late without that cause.
+func (g *generator) addNeedlessLookups(actual *scenario.Scenario, slowCount int) {
+	for _, id := range slices.Concat(g.slowServiceIDs[:min(slowCount, len(g.slowServiceIDs))], g.Perm(len(g.roles))[:scaleCount(len(g.roles), needlessLookupShare)]) {
 		row := scenario.Dependency{Service: region.ServiceID(id), Target: region.ServiceID(g.IntN(len(g.roles))), Behavior: scenario.BehaviorNone, SendsLookups: true}
 		isRelated := slices.ContainsFunc(g.declared.Services[id].DependsOn, func(other manifest.Dependency) bool { return other.Service == row.Target }) ||
 			slices.ContainsFunc(actual.Dependencies, func(other scenario.Dependency) bool {
@@ -155,6 +175,28 @@ func (g *generator) addNeedlessLookups(actual *scenario.Scenario) {
 			})
 		if !isRelated && row.Service != row.Target {
 			actual.Dependencies = append(actual.Dependencies, row)
+		}
+	}
+}
+
+// addHungStarts makes one start of each of count services hang in every attempt, without evidence or a start_timeout.
+// Each keeps min_ready.
+func (g *generator) addHungStarts(actual *scenario.Scenario, count int) {
+	if g.options.Machines < minBrokenSize {
+		return
+	}
+	for _, id := range g.Perm(len(g.roles)) {
+		service, starts := &g.declared.Services[id], actual.Starts[id]
+		var healthy []int
+		for index, instance := range service.Instances {
+			if actual.Boot[instance.Machine] != scenario.Never && starts[index].Duration != scenario.Never && starts[index].Failures != scenario.Always {
+				healthy = append(healthy, index)
+			}
+		}
+		isUnlimited := service.StartTimeout == 0 && service.MaxStarts == 0 && service.StartTogether == manifest.TogetherNone
+		if count > 0 && id >= g.hostServiceCount && isUnlimited && len(healthy) > service.MinReady+1 {
+			starts[drawElement(g.random, healthy)].Duration = scenario.Never
+			count--
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (g *generator) addErrors(actual *scenario.Scenario) {
 }
 
 func (g *generator) slowServices(actual *scenario.Scenario) {
-	for _, id := range g.Perm(len(actual.Starts))[:scaleCount(len(actual.Starts), slowShare)] {
+	g.slowServiceIDs = g.Perm(len(actual.Starts))[:scaleCount(len(actual.Starts), slowShare)]
+	for _, id := range g.slowServiceIDs {
 		for index := range actual.Starts[id] {
 			actual.Starts[id][index].Scale(slowFactor)
 		}

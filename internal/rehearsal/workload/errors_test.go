@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -16,10 +17,30 @@ import (
 )
 
 func TestErrorsHaveEveryPattern(t *testing.T) {
-	declared, actual := generateOrFail(t, Options{Seed: 1, Scale: 0.1, HardCycles: 3, Errors: ListErrors()})
+	for seed := range uint64(20) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { checkErrorPatterns(t, seed) })
+	}
+}
+
+// findDistance returns the fewest edges from one service to another, or 0 if there is no path.
+func findDistance(services []manifest.Service, from, to region.ServiceID, includesSoft bool) int {
+	distances := map[region.ServiceID]int{from: 0}
+	for queue := []region.ServiceID{from}; len(queue) > 0; queue = queue[1:] {
+		for _, edge := range services[queue[0]].DependsOn {
+			if _, isVisited := distances[edge.Service]; !isVisited && (includesSoft || !edge.Soft) {
+				distances[edge.Service], queue = distances[queue[0]]+1, append(queue, edge.Service)
+			}
+		}
+	}
+	return distances[to]
+}
+
+func checkErrorPatterns(t *testing.T, seed uint64) {
+	declared, actual := generateOrFail(t, Options{Seed: seed, Scale: 0.1, HardCycles: 3, Errors: ListErrors()})
+	_, plain := generateOrFail(t, Options{Seed: seed, Scale: 0.1, HardCycles: 3})
 	corrected := correctManifest(declared, actual)
 	declaredLayout, trueLayout := topology.New(declared), topology.New(corrected)
-	counts := map[string]int{}
+	counts := map[string]int{"hidden soft cycle of 2": 0, "hidden soft cycle of 4 or more": 0}
 	count := func(pattern string, occurs bool) {
 		counts[pattern] += 0
 		if occurs {
@@ -36,11 +57,22 @@ func TestErrorsHaveEveryPattern(t *testing.T) {
 		count("without evidence", !row.SendsLookups)
 		count("priority 0 to 4", isOmitted(row) && source.Priority == 0 && target.Priority == 4)
 		count("chain", isOmitted(row) && slices.ContainsFunc(actual.Dependencies, func(next scenario.Dependency) bool { return next.Service == row.Target && isOmitted(next) }))
-		count("soft cycle", isOmitted(row) && slices.Contains(declaredLayout.Soft[row.Target], manifest.Dependency{Service: row.Service, Soft: true}))
+		count("slow with a needless lookup", !isOmitted(row) && actual.Starts[row.Service][0].Duration > 2*plain.Starts[row.Service][0].Duration)
 		count("hard cycle", isOmitted(row) && trueLayout.Refused[row.Service] && !declaredLayout.Excluded[row.Service])
 		if row.Behavior == scenario.BehaviorHang && !row.SendsLookups && source.StartTimeout == 0 {
 			t.Errorf("%s hangs without evidence and without a start_timeout", source.Name)
 		}
+	}
+	for id := range region.ServiceID(len(declared.Services)) {
+		for _, edge := range declared.Services[id].DependsOn {
+			if edge.Soft && edge.Service > id && findDistance(declared.Services, edge.Service, id, true) == 0 {
+				length := findDistance(corrected.Services, edge.Service, id, false)
+				count("hidden soft cycle of 2", length == 1)
+				count("hidden soft cycle of 4 or more", length >= 3)
+			}
+		}
+		hangs := slices.ContainsFunc(actual.Starts[id], func(start scenario.Start) bool { return start.Duration == scenario.Never })
+		count("hung start", hangs && declared.Services[id].StartTimeout == 0)
 	}
 	for _, row := range actual.Capacities {
 		service := &corrected.Services[row.Service]

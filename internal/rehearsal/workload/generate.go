@@ -25,6 +25,7 @@ type generator struct {
 	roles            []role // indexed by region.ServiceID
 	edgeCount        int
 	hardCycleEdges   []edge // one of each cycle
+	slowServiceIDs   []int
 }
 
 // role is a service's position in the dependency graph. It is zero for a per-machine service.
