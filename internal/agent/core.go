@@ -64,6 +64,7 @@ type Output struct {
 
 	Stops         []region.Grant
 	Preemptions   []region.Grant
+	Advisories    []region.Grant // as in protocol.Assignment
 	Launches      []region.Grant // Core.GetCaller has the caller of each gated one
 	RepeatedCalls []RepeatedCall
 	Request       *protocol.Request // nil if none is due
@@ -79,6 +80,7 @@ type localGrant struct {
 	receivedGeneration  region.Generation // the newest that an assignment has shown
 	stoppedGeneration   region.Generation // the newest whose stop has been output
 	preemptedGeneration region.Generation // the newest whose preemption has been output
+	advisedGeneration   region.Generation // likewise, for an advisory one
 	departureTime       clock.Instant     // see ListDepartedGrants; 0 if none is due
 	suspensionTime      clock.Instant     // see awaitsSuspendedMachines; 0 until the newest grant has waited
 	exits               ledger.ExitClassifier
@@ -307,7 +309,8 @@ func (c *Core) Flush(now clock.Instant) Output {
 		c.hasAdopted, output.HasRegistered, output.ExternalGrants = true, true, c.takeExternalGrants()
 	}
 	// These return the grants that must no longer be launched.
-	output.Stops, output.Preemptions = c.takeStops(now), c.takePreemptions(now)
+	output.Stops = c.takeStops(now)
+	output.Preemptions, output.Advisories = c.takePreemptions(now)
 	output.Observed, output.HasObservedChanged = c.updateObserved(now)
 	output.RepeatedCalls = c.bindCallers()
 	output.Launches = c.takeLaunches(now)

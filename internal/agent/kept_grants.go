@@ -29,7 +29,7 @@ func (c *Core) awaitsSuspendedMachines(now clock.Instant, id region.InstanceID) 
 // the view that ends the wait can also bring an order or another plan. If neither result is true, the grant must be returned.
 func (c *Core) ReviewBlockedLaunch(now, blockTime clock.Instant, grant region.Grant) (mayProceed, mayWait bool) {
 	if c.registration == 0 || !c.isOfActivePlan(grant) || !c.isOwnedByLumen(grant.Instance) || slices.Contains(c.assignment.Held, grant.Instance) ||
-		slices.Contains(c.assignment.Stops, grant) || slices.Contains(c.assignment.Preemptions, grant) {
+		slices.Contains(c.assignment.Stops, grant) || slices.Contains(c.assignment.Preemptions, grant) || slices.Contains(c.assignment.Advisories, grant) {
 		return false, false
 	}
 	_, isFresh := c.view.GetAge(now)

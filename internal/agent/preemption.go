@@ -6,22 +6,27 @@ import (
 	"lumen.example/lumen.git/internal/history"
 )
 
-// takePreemptions returns the grants that the ledger has newly preempted. It omits those that have become
-// ready: their report withdraws the order.
-func (c *Core) takePreemptions(now clock.Instant) (victims []region.Grant) {
+// takePreemptions returns the grants that the ledger has newly preempted, for certain or as advice.
+func (c *Core) takePreemptions(now clock.Instant) (victims, advised []region.Grant) {
 	if c.registration == 0 {
-		return nil
+		return nil, nil
 	}
-	for _, grant := range c.assignment.Preemptions {
+	return c.takeVictims(now, c.assignment.Preemptions, history.PreemptionDetail, func(local *localGrant) *region.Generation { return &local.preemptedGeneration }),
+		c.takeVictims(now, c.assignment.Advisories, history.DetailAdvisoryPreemption, func(local *localGrant) *region.Generation { return &local.advisedGeneration })
+}
+
+// takeVictims omits the orders that have been output, and those of grants that have become ready: their report withdraws the order.
+func (c *Core) takeVictims(now clock.Instant, orders []region.Grant, detail string, getOutputGeneration func(*localGrant) *region.Generation) (victims []region.Grant) {
+	for _, grant := range orders {
 		local := c.grants[grant.Instance]
 		isStarting := local.Phase == region.PhaseStarting || local.Phase == region.PhaseAdopted
-		if local.Grant != grant || !isStarting || local.preemptedGeneration == grant.Generation {
+		if local.Grant != grant || !isStarting || *getOutputGeneration(&local) == grant.Generation {
 			c.returnUnlaunched(now, grant)
 			continue
 		}
-		local.preemptedGeneration = grant.Generation
+		*getOutputGeneration(&local) = grant.Generation
 		c.grants[grant.Instance] = local
-		c.recordGrantEvent(now, grant, history.Event{Kind: history.StopReceived, Detail: history.PreemptionDetail})
+		c.recordGrantEvent(now, grant, history.Event{Kind: history.StopReceived, Detail: detail})
 		victims = append(victims, grant)
 	}
 	return victims

@@ -320,6 +320,9 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		for _, grant := range output.Preemptions {
 			runner.Preempt(grant)
 		}
+		for _, grant := range output.Advisories {
+			runner.AdvisePreemption(grant)
+		}
 		p.calls.matchPassedCallers()
 		if output.HasObservedChanged {
 			runner.Observe(output.Observed)

@@ -12,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/cli/daemon"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/plan/analysis"
@@ -40,6 +41,7 @@ type drillFlags struct {
 	reportPath                           string
 	directory, services                  string
 	policy                               scheduler.Policy
+	disabledInferences                   ledger.Inferences
 	speed                                float64
 	agentsPerProcess                     int
 	twoAgentThreads                      bool
@@ -69,6 +71,7 @@ func newDrillCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` (default: machines boot at 0 s and starts take their start_estimate)")
 	daemon.AddPolicyFlag(command, &options.policy)
+	addInferenceFlag(command, &options.disabledInferences)
 	flags.Float64Var(&options.speed, "speed", 1, "scenario seconds per second; protocol timeouts are not scaled")
 	flags.StringVar(&options.services, "services", string(child.FakeServices),
 		"`mode` of the instances: fake (one light process each), inline (emulated in the agent) or real (the manifest's commands)")
@@ -99,7 +102,7 @@ func (f *drillFlags) loadConfig(arguments []string) (config drill.Config, err er
 	}
 	config = drill.Config{
 		Speed: clock.Speed(f.speed), Services: child.ServiceMode(f.services), SingleThreadedFakes: f.singleThreadedFakes,
-		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy, KeepsChecking: f.keep,
+		Directory: f.directory, EmptyLedger: f.emptyLedger, Policy: f.policy, DisabledInferences: f.disabledInferences, KeepsChecking: f.keep,
 		AgentsPerProcess: f.agentsPerProcess, TwoAgentThreads: f.twoAgentThreads, AgentOptions: f.agentOptions,
 	}
 	if len(arguments) == 0 {

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/base/hugepage"
 	"lumen.example/lumen.git/internal/cli/cmdline"
 	"lumen.example/lumen.git/internal/cli/daemon"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan/analysis"
 	"lumen.example/lumen.git/internal/rehearsal"
@@ -25,6 +26,7 @@ type simulateFlags struct {
 	scenarioPath, tracePath, historyPath string
 	reportPath                           string
 	policy                               scheduler.Policy
+	disabledInferences                   ledger.Inferences
 	seed                                 uint64
 	timeLimit                            time.Duration
 	emptyLedger, asJSON                  bool
@@ -76,6 +78,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.historyPath, "history", "", "write the history for lumen verify to this `file`")
 	flags.StringVar(&options.reportPath, "report", "", "write the HTML report to this `file`")
 	daemon.AddPolicyFlag(command, &options.policy)
+	addInferenceFlag(command, &options.disabledInferences)
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the latencies, elections and fault targets")
 	flags.DurationVar(&options.timeLimit, "time-limit", simulation.DefaultTimeLimit, "fail after this much simulated time")
 	flags.BoolVar(&options.emptyLedger, "empty-ledger", false, "start from a new ledger instead of that of a running region whose power was cut")
@@ -103,7 +106,7 @@ func (f *simulateFlags) loadConfig(manifestPath string) (simulation.Config, erro
 	}
 	config := simulation.NewConfig(declared, played)
 	config.Seed, config.TimeLimit, config.EmptyLedger = f.seed, f.timeLimit, f.emptyLedger
-	config.Coordinator.Scheduler.Policy = f.policy
+	config.Coordinator.Scheduler.Policy, config.Coordinator.Scheduler.DisabledInferences = f.policy, f.disabledInferences
 	return config, nil
 }
 
@@ -133,4 +136,8 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, config simulation.
 		err = records.writeReport(config.Manifest, config.Scenario)
 	}
 	return result, analyses, err
+}
+
+func addInferenceFlag(command *cobra.Command, disabled *ledger.Inferences) {
+	command.Flags().Var(disabled, "disable-inference", "run without these kinds of inference, for comparison: observed-edges, windows or all")
 }

@@ -101,6 +101,13 @@ func (k Kind) IsPreparation() bool { return k == PreparationStart || k == Prepar
 // PreemptionDetail is the Detail of the ControlApplied and the StopReceived of a preemption. Both name the instance.
 const PreemptionDetail = "preempt"
 
+// These Details of ControlApplied name an instance and its grant: the ledger has recorded an advisory preemption, or has excused
+// as many failed attempts as Digest says.
+const DetailOverloadPreemption, DetailYieldPreemption, DetailExcuse = "preempt_overload", "preempt_yield", "excuse"
+
+// DetailAdvisoryPreemption is the Detail of the StopReceived of an advisory preemption, which the supervisor may yet decline.
+const DetailAdvisoryPreemption = "preempt_advisory"
+
 // DetailShedding is the Detail of the StopReceived of an instance that is stopped to shed load.
 const DetailShedding = "shed"
 

@@ -43,18 +43,22 @@ type Batch struct {
 	// HoldDelay, if not 0, reviews the downtimes in standby and holds the instances that have been down for so long.
 	HoldDelay time.Duration
 	// MaxSilence accompanies HoldDelay: the leader has heard every confirmed machine within this time.
-	MaxSilence     time.Duration
-	Generation     region.Generation // raises the generation to this value
-	Durations      []StartDuration
-	FailureResets  []region.InstanceID // their counts of failed attempts become 0
-	ObservedEdges  []ObservedEdge
-	DroppedEdges   []ServicePair // observed edges that an instance has become ready without
-	Waivers        []Waiver
-	LocalWaivers   []LocalWaiver
-	Replacements   ReplacementCommands
-	Wave           Wave
-	Preparations   []region.InstanceID // the instances to prepare, in the generation of Wave
-	Preemptions    []Preemption
+	MaxSilence    time.Duration
+	Generation    region.Generation // raises the generation to this value
+	Durations     []StartDuration
+	FailureResets []region.InstanceID // their counts of failed attempts become 0
+	ObservedEdges []ObservedEdge
+	DroppedEdges  []ServicePair // observed edges that an instance has become ready without
+	Excuses       []Excuse
+	Waivers       []Waiver
+	LocalWaivers  []LocalWaiver
+	Replacements  ReplacementCommands
+	Wave          Wave
+	Preparations  []region.InstanceID // the instances to prepare, in the generation of Wave
+	Preemptions   []Preemption
+
+	AdvisoryPreemptions []AdvisoryPreemption
+
 	PlanChunk      *PlanChunk
 	PlanActivation *PlanActivation
 	Version        Version // 0 stands for LatestVersion
@@ -69,7 +73,7 @@ func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
 		len(b.LocalWaivers) + len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates) +
-		len(b.ObservedEdges) + len(b.DroppedEdges)
+		len(b.ObservedEdges) + len(b.DroppedEdges) + len(b.Excuses) + len(b.AdvisoryPreemptions)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -113,6 +117,10 @@ type Changes struct {
 	PlanChanged bool
 	Reused      plan.ReusedRows
 	PlanRefusal error // why a PlanActivation had no effect
+
+	AdvisoryPreemptions []AdvisoryPreemption // with the victims for which they took effect
+	Excuses             []AppliedExcuse
+	InferencesChanged   bool // State.DisabledInferences did
 
 	hasReboot bool // a machine registered with a new boot ID
 	hasLoss   bool // a confirmed machine was suspended
@@ -203,6 +211,10 @@ func (s *State) applyDecisions(batch *Batch) {
 	}
 	s.durations = s.durations.addRecords(batch.Durations)
 	s.applyObservedEdges(batch.ObservedEdges, batch.DroppedEdges)
+	for _, excuse := range batch.Excuses {
+		s.applyExcuse(excuse)
+		s.settleServices() // the service may no longer be failed, which ends the cause of a waiver
+	}
 	for _, waiver := range batch.Waivers {
 		if s.AcceptsWaiver(waiver) {
 			s.setWaiver(waiver.Edge, waiver.Cause)
@@ -215,4 +227,7 @@ func (s *State) applyDecisions(batch *Batch) {
 	s.applyWave(batch.Wave)
 	s.applyPreparations(batch.Preparations, batch.Wave.Generation)
 	s.applyPreemptions(batch.Preemptions)
+	for _, preemption := range batch.AdvisoryPreemptions {
+		s.applyAdvisoryPreemption(preemption)
+	}
 }

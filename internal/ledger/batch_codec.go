@@ -54,6 +54,9 @@ func (b *Batch) Encode() []byte {
 		Gates:             b.Gates.encode(),
 		PlanChunk:         b.PlanChunk.encode(),
 		PlanActivation:    b.PlanActivation.encode(),
+
+		AdvisoryPreemptions: column.Map(b.AdvisoryPreemptions, AdvisoryPreemption.encode),
+		Excuses:             encodeExcuses(b.Excuses),
 	}
 	return marshalMessage(message)
 }
@@ -138,6 +141,12 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		return nil, err
 	}
 	if batch.DroppedEdges, err = decodeServicePairs(compiled, message.DroppedEdges); err != nil {
+		return nil, err
+	}
+	if batch.AdvisoryPreemptions, err = decodeAdvisoryPreemptions(compiled, message.AdvisoryPreemptions); err != nil {
+		return nil, err
+	}
+	if batch.Excuses, err = decodeExcuses(compiled, message.Excuses); err != nil {
 		return nil, err
 	}
 	return batch, nil

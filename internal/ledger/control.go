@@ -28,6 +28,8 @@ const (
 	ActionSetMinReady
 	ActionStayOff
 	ActionAllowOn
+	ActionDisableInference
+	ActionEnableInference
 )
 
 // actionRule defines one Action.
@@ -57,6 +59,9 @@ var (
 		ActionSetMinReady: {"set_min_ready", []target.Kind{target.Service}, (*State).checkMinReady, (*State).applyMinReady},
 		ActionStayOff:     {"stay_off", powerKinds, (*State).checkFence, (*State).applyStayOff},
 		ActionAllowOn:     {"allow_on", powerKinds, (*State).checkAllowOn, (*State).applyAllowOn},
+
+		ActionDisableInference: {"disable_inference", regionKind, (*State).checkInferences, (*State).applyDisableInference},
+		ActionEnableInference:  {"enable_inference", regionKind, (*State).checkInferences, (*State).applyEnableInference},
 	}
 )
 
@@ -84,6 +89,7 @@ type Control struct {
 	Budget     region.Milliwatts // of ActionSetBudget
 	Dependency region.ServiceID  // of ActionWaive
 	MinReady   int               // of ActionSetMinReady
+	Inferences Inferences        // of ActionDisableInference and ActionEnableInference
 	// ObservedIndex names the registrations that ActionFence and ActionStayOff end: those that were current and
 	// silent at this index.
 	ObservedIndex region.LedgerIndex

@@ -198,7 +198,7 @@ func (s *State) grantInstances(service region.ServiceID, ids []region.InstanceID
 
 func (s *State) openGrant(id region.InstanceID) {
 	record := s.GetInstance(id)
-	s.setInstance(id, Instance{Generation: s.generation, Failures: record.Failures, Phase: region.PhaseStarting, Hold: record.Hold & HoldPreempted})
+	s.setInstance(id, Instance{Generation: s.generation, Failures: record.Failures, Phase: region.PhaseStarting, Hold: record.Hold & HoldPreempted, AttemptRecord: record.AttemptRecord})
 	s.changes.Assignments = append(s.changes.Assignments, s.GetPlacement(id).Machine)
 }
 

@@ -11,11 +11,11 @@ import (
 	"lumen.example/lumen.git/internal/plan"
 )
 
-// PreemptionAction is the Event.Action of an applied Preemption.
+// PreemptionAction is the Event.Action of an applied Preemption or AdvisoryPreemption.
 const PreemptionAction = "preempt"
 
 // Preemption stops blocked starts, because they hold power or a start limit that Beneficiary needs.
-// It is the only stop of a start that neither an operator nor start_timeout causes, and no failed attempt.
+// The exit is no failed attempt.
 type Preemption struct {
 	Beneficiary region.InstanceID
 	Victims     []region.Grant
@@ -183,16 +183,21 @@ func (s *State) recordPreemption(beneficiary region.InstanceID, victims []region
 }
 
 // ListPreemptions returns the open grants that the agent of a machine must end unless they have become ready.
-func (s *State) ListPreemptions(machine region.MachineID) (victims []region.Grant) {
-	if s.preemptingCount == 0 {
+func (s *State) ListPreemptions(machine region.MachineID) []region.Grant {
+	return s.selectGrants(machine, s.preemptingCount, Instance.IsPreempting)
+}
+
+// selectGrants returns the latest grants on a machine that satisfy isSelected, of which the region has totalCount.
+func (s *State) selectGrants(machine region.MachineID, totalCount int, isSelected func(Instance) bool) (grants []region.Grant) {
+	if totalCount == 0 {
 		return nil
 	}
 	for _, id := range s.ListHosted(machine) {
-		if instance := s.GetInstance(id); instance.IsPreempting() {
-			victims = append(victims, region.Grant{Instance: id, Generation: instance.Generation})
+		if instance := s.GetInstance(id); isSelected(instance) {
+			grants = append(grants, region.Grant{Instance: id, Generation: instance.Generation})
 		}
 	}
-	return victims
+	return grants
 }
 
 func encodePreemption(preemption Preemption) *lumenpb.Preemption {

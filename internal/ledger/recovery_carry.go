@@ -100,10 +100,11 @@ func (s *Snapshot) keepFormerCharges(compiled *plan.Plan, lost *State) {
 	})
 }
 
-// KeepRestrictions adds the pause, the handovers and the lasting holds of lost. It permits nothing, so lost
+// KeepRestrictions adds the pause, the disabled inferences, the handovers and the lasting holds of lost. It permits nothing, so lost
 // may be the result of a replay with a gap.
 func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot {
 	s.isPaused = s.isPaused || lost.HasPauseOrStop() || lost.hasDormantStop() // A machine may have rebooted since the stop.
+	s.disabledInferences |= lost.disabledInferences
 	s.hasHandedOver = s.hasHandedOver || lost.showsEarlierHandover()
 	retired := lost.listRetiredInstances()
 	for machine := range region.MachineID(len(lost.machines)) {

@@ -14,7 +14,7 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused plans takeovers replacements preparations hasHandedOver archivedRequests observedEdges",
+			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused disabledInferences plans takeovers replacements preparations hasHandedOver archivedRequests observedEdges",
 			"replaced by a pause, unless removed": "stopRecords",
 			"may be outdated and permits starts":  "waivers waivedMachines lowered",
 			"belongs to the new epoch":            "index term termIndex generation version recentWaivers formerWaivers",
@@ -30,7 +30,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 			"reported after the registration":    "IsAtGate",
 			"may be outdated and frees power":    "IsUnpowered presentBoot previousBoots",
 		},
-		reflect.TypeFor[Instance]():           {"carried": "Generation Failures Phase Hold"},
+		reflect.TypeFor[Instance]():           {"carried": "Generation Failures Phase Hold AttemptRecord"},
 		reflect.TypeFor[replacement]():        {"carried": "Instance machine charge"},
 		reflect.TypeFor[preparationRecords](): {"carried": "states open"},
 		reflect.TypeFor[planRecords]():        {"carried": "versions active formerWatts formerDomains", "ends with its leader": "received staged"},

@@ -101,7 +101,8 @@ func (s *State) rebindInstance(id region.InstanceID, found region.InstanceState)
 		s.applyPhase(id, instance, found.Phase)
 	case found.Phase.IsOpen() || found.Phase == region.PhaseCompleted && !s.mayBeOfFormerInstance(found) && !s.isJudgedByProbe(id):
 		// The process exists, whatever the ledger recorded, so it must be charged.
-		s.setInstance(id, advanceInstance(Instance{Generation: found.Generation, Phase: region.PhaseStarting, Hold: instance.Hold}, found.Phase))
+		instance.Generation, instance.Failures, instance.Phase, instance.AdvisoryPreemption = found.Generation, 0, region.PhaseStarting, 0
+		s.setInstance(id, advanceInstance(instance, found.Phase))
 	case instance.Phase.IsOpen() && !s.plan.GetService(id.Original()).Type.HasOtherSupervisor():
 		s.setInstance(id, advanceInstance(instance, region.PhaseReturned))
 	}

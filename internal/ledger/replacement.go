@@ -142,6 +142,7 @@ func (s *State) accountReplacement(id region.InstanceID, sign int32) {
 	record, placement := s.replacements[id], s.GetPlacement(id)
 	status := s.machines[record.machine].Status
 	s.accountStop(placement, record.Instance, sign)
+	s.accountAdvisoryPreemption(record.Instance, sign)
 	s.usage.addStarts(placement, record.Phase, status, sign)
 	s.usage.chargeDomain(record.charge.domain, s.GetInstanceDraw(id)*region.Milliwatts(sign))
 	if placement.IsRemoved {

@@ -74,6 +74,8 @@ func (s *Snapshot) Encode() []byte {
 
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
 		HasHandedOver:          s.hasHandedOver,
+		AttemptRecords:         s.encodeAttemptRecords(),
+		DisabledInferences:     uint32(s.disabledInferences),
 	})
 }
 
@@ -150,7 +152,11 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 			Hold:       Hold(message.InstanceHolds[id]),
 		}
 	}
+	if err := decodeAttemptRecords(message.AttemptRecords, instances, replacements); err != nil {
+		return nil, err
+	}
 	return deriveState(compiled, records{
+		disabledInferences:     Inferences(message.DisabledInferences),
 		unplannedCallers:       unplannedCallers,
 		stopRecords:            decodeStopRecords(message.Stops),
 		recentWaivers:          slices.Sorted(slices.Values(column.Convert[edgeKey](message.RecentWaivers))),

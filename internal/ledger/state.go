@@ -39,6 +39,8 @@ type State struct {
 	isOutagePossible  bool // see judgeOutage
 	downtimeHoldCount int  // of the declared instances with HoldDowntime
 
+	advisoryPreemptionCount int // of the instances with an AdvisoryPreemption
+
 	replacementIndex replacementIndex
 	unaccountedCount int // of the machines with IsUnaccounted
 
@@ -72,6 +74,7 @@ type records struct {
 	provisionalHolds []region.InstanceID // sorted: the downtime holds that excuseShutdown ends; never modified, so copies may share it
 
 	automaticHandoverIndex region.LedgerIndex // of the latest
+	disabledInferences     Inferences
 
 	stopRecords      stopRecords
 	recentWaivers    []edgeKey // sorted: what operators have waived since the latest outage; never modified, so copies may share it
@@ -94,6 +97,14 @@ type Instance struct {
 	Failures   uint16            // failed attempts in a row in this boot
 	Phase      region.Phase      // never PhaseAdopted, PhaseExited, PhaseReturned or PhaseUnobserved
 	Hold       Hold
+	AttemptRecord
+}
+
+// AttemptRecord is what evidence has done to the attempts of an instance in this boot.
+type AttemptRecord struct {
+	ExcusedCount       uint16           // the failed attempts that an Excuse has removed
+	PreemptionCount    uint8            // of its advisory preemptions
+	AdvisoryPreemption PreemptionReason // of the present start, or 0
 }
 
 // NewState returns the empty ledger of a plan.
@@ -202,6 +213,9 @@ func (s *State) GetMachine(id region.MachineID) *Machine { return &s.machines[id
 
 // setInstance replaces the record of an instance and updates all that is derived from it.
 func (s *State) setInstance(id region.InstanceID, updated Instance) {
+	if updated.Phase != region.PhaseStarting {
+		updated.AdvisoryPreemption = 0
+	}
 	if id.IsReplacement() {
 		updated.Hold = updated.Hold&^HoldCaller | s.replacements[id].Hold&HoldCaller
 		s.setReplacement(id, updated)
@@ -248,6 +262,7 @@ func (s *State) account(id region.InstanceID, sign int32) {
 	machine := &s.machines[placement.Machine]
 	s.chargeDeclared(placement.Machine, id, sign)
 	s.accountPreparation(id, sign)
+	s.accountAdvisoryPreemption(instance, sign)
 	if instance.Hold != 0 {
 		s.accountHold(placement, instance, sign)
 	}

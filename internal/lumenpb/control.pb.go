@@ -113,6 +113,7 @@ type Control struct {
 	MinReady           uint32                 `protobuf:"varint,140,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
 	IsAutomatic        bool                   `protobuf:"varint,260,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	ReleasesPower      bool                   `protobuf:"varint,261,opt,name=releases_power,json=releasesPower,proto3" json:"releases_power,omitempty"`
+	Inferences         uint32                 `protobuf:"varint,91,opt,name=inferences,proto3" json:"inferences,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *Control) GetReleasesPower() bool {
 		return x.ReleasesPower
 	}
 	return false
+}
+
+func (x *Control) GetInferences() uint32 {
+	if x != nil {
+		return x.Inferences
+	}
+	return 0
 }
 
 type LoweredMinReady struct {
@@ -400,7 +408,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\x88\x04\n" +
+	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\xa8\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -419,7 +427,10 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\x12\x1c\n" +
 	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\x12\"\n" +
 	"\fis_automatic\x18\x84\x02 \x01(\bR\visAutomatic\x12&\n" +
-	"\x0ereleases_power\x18\x85\x02 \x01(\bR\rreleasesPower\"W\n" +
+	"\x0ereleases_power\x18\x85\x02 \x01(\bR\rreleasesPower\x12\x1e\n" +
+	"\n" +
+	"inferences\x18[ \x01(\rR\n" +
+	"inferences\"W\n" +
 	"\x0fLoweredMinReady\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

@@ -971,9 +971,12 @@ type FeedUpdate_Assignment struct {
 	Replacements         []uint32               `protobuf:"fixed32,13,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
 	PreemptedInstances   []uint32               `protobuf:"varint,90,rep,packed,name=preempted_instances,json=preemptedInstances,proto3" json:"preempted_instances,omitempty"`
 	PreemptedGenerations []uint32               `protobuf:"varint,91,rep,packed,name=preempted_generations,json=preemptedGenerations,proto3" json:"preempted_generations,omitempty"`
-	HeldInstances        []uint32               `protobuf:"varint,230,rep,packed,name=held_instances,json=heldInstances,proto3" json:"held_instances,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// An agent or a relay of b72c9077 drops these, since it would send SIGKILL after the two columns above.
+	AdvisedInstances   []uint32 `protobuf:"varint,92,rep,packed,name=advised_instances,json=advisedInstances,proto3" json:"advised_instances,omitempty"`
+	AdvisedGenerations []uint32 `protobuf:"varint,93,rep,packed,name=advised_generations,json=advisedGenerations,proto3" json:"advised_generations,omitempty"`
+	HeldInstances      []uint32 `protobuf:"varint,230,rep,packed,name=held_instances,json=heldInstances,proto3" json:"held_instances,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FeedUpdate_Assignment) Reset() {
@@ -1111,6 +1114,20 @@ func (x *FeedUpdate_Assignment) GetPreemptedGenerations() []uint32 {
 	return nil
 }
 
+func (x *FeedUpdate_Assignment) GetAdvisedInstances() []uint32 {
+	if x != nil {
+		return x.AdvisedInstances
+	}
+	return nil
+}
+
+func (x *FeedUpdate_Assignment) GetAdvisedGenerations() []uint32 {
+	if x != nil {
+		return x.AdvisedGenerations
+	}
+	return nil
+}
+
 func (x *FeedUpdate_Assignment) GetHeldInstances() []uint32 {
 	if x != nil {
 		return x.HeldInstances
@@ -1188,7 +1205,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"change_age\x18\x01 \x01(\x04R\tchangeAge\x12\x19\n" +
 	"\bis_whole\x18\x02 \x01(\bR\aisWhole\x12\x14\n" +
 	"\x05words\x18\x03 \x03(\x06R\x05words\x12\x18\n" +
-	"\achanges\x18\x04 \x03(\rR\achanges\"\xd5\v\n" +
+	"\achanges\x18\x04 \x03(\rR\achanges\"\xb3\f\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x05delta\x18\x01 \x01(\v2\x0f.lumen.v1.DeltaR\x05delta\x12\x1d\n" +
@@ -1221,7 +1238,7 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x10is_from_follower\x18\xa2\x01 \x01(\bR\x0eisFromFollower\x12\x1c\n" +
 	"\tloss_time\x18\xa3\x01 \x01(\x03R\blossTime\x12'\n" +
 	"\x0fnode_silence_ns\x18\xa4\x01 \x01(\x03R\rnodeSilenceNs\x12\x18\n" +
-	"\ais_late\x18\xa5\x01 \x01(\bR\x06isLate\x1a\xe8\x04\n" +
+	"\ais_late\x18\xa5\x01 \x01(\bR\x06isLate\x1a\xc6\x05\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\"\n" +
@@ -1239,7 +1256,9 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\tis_fenced\x18\f \x01(\bR\bisFenced\x12\"\n" +
 	"\freplacements\x18\r \x03(\aR\freplacements\x12/\n" +
 	"\x13preempted_instances\x18Z \x03(\rR\x12preemptedInstances\x123\n" +
-	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\x12&\n" +
+	"\x15preempted_generations\x18[ \x03(\rR\x14preemptedGenerations\x12+\n" +
+	"\x11advised_instances\x18\\ \x03(\rR\x10advisedInstances\x12/\n" +
+	"\x13advised_generations\x18] \x03(\rR\x12advisedGenerations\x12&\n" +
 	"\x0eheld_instances\x18\xe6\x01 \x03(\rR\rheldInstances\"\xf0\x01\n" +
 	"\fFetchRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\x0e2\x1b.lumen.v1.FetchRequest.FileR\x04file\x122\n" +

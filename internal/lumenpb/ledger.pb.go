@@ -414,43 +414,45 @@ func (x *LocalWaiver) GetMachines() []uint32 {
 
 // The data of one ledger entry. This is a disk format.
 type LedgerBatch struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion     uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	TermStart         uint32                 `protobuf:"varint,2,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
-	Registrations     []*Registration        `protobuf:"bytes,3,rep,name=registrations,proto3" json:"registrations,omitempty"`
-	Reports           *Reports               `protobuf:"bytes,4,opt,name=reports,proto3" json:"reports,omitempty"`
-	Suspensions       []uint32               `protobuf:"varint,5,rep,packed,name=suspensions,proto3" json:"suspensions,omitempty"`
-	Absences          []uint32               `protobuf:"varint,6,rep,packed,name=absences,proto3" json:"absences,omitempty"`
-	Demotions         []uint32               `protobuf:"varint,160,rep,packed,name=demotions,proto3" json:"demotions,omitempty"`
-	Watermark         uint64                 `protobuf:"varint,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	ConfirmedMachines []uint32               `protobuf:"varint,8,rep,packed,name=confirmed_machines,json=confirmedMachines,proto3" json:"confirmed_machines,omitempty"`
-	ConfirmedIndexes  []uint64               `protobuf:"varint,9,rep,packed,name=confirmed_indexes,json=confirmedIndexes,proto3" json:"confirmed_indexes,omitempty"`
-	Generation        uint32                 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
-	WaiverEdges       []uint32               `protobuf:"varint,13,rep,packed,name=waiver_edges,json=waiverEdges,proto3" json:"waiver_edges,omitempty"`
-	WaiverCauses      []byte                 `protobuf:"bytes,14,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
-	LocalWaivers      []*LocalWaiver         `protobuf:"bytes,345,rep,name=local_waivers,json=localWaivers,proto3" json:"local_waivers,omitempty"`
-	WaveGeneration    uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
-	WaveInstances     []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
-	Controls          []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
-	ArmsAfterOutage   bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
-	HoldDelay         int64                  `protobuf:"varint,100,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
-	MaxSilence        int64                  `protobuf:"varint,103,opt,name=max_silence,json=maxSilence,proto3" json:"max_silence,omitempty"`
-	FailureResets     []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
-	Time              int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
-	Durations         *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
-	ObservedEdges     []*ObservedEdge        `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
-	DroppedEdges      []*ObservedEdge        `protobuf:"bytes,421,rep,name=dropped_edges,json=droppedEdges,proto3" json:"dropped_edges,omitempty"` // only service and dependency
-	TrustChanges      []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
-	SyncUpdates       []*SyncUpdate          `protobuf:"bytes,320,rep,name=sync_updates,json=syncUpdates,proto3" json:"sync_updates,omitempty"`
-	PlanChunk         *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
-	PlanActivation    *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
-	Replacements      *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
-	Preemptions       []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
-	Preparations      []uint32               `protobuf:"varint,180,rep,packed,name=preparations,proto3" json:"preparations,omitempty"`
-	PowerEvidence     *PowerEvidence         `protobuf:"bytes,150,opt,name=power_evidence,json=powerEvidence,proto3" json:"power_evidence,omitempty"`
-	Gates             *GateCommands          `protobuf:"bytes,260,opt,name=gates,proto3" json:"gates,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion       uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	TermStart           uint32                 `protobuf:"varint,2,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	Registrations       []*Registration        `protobuf:"bytes,3,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	Reports             *Reports               `protobuf:"bytes,4,opt,name=reports,proto3" json:"reports,omitempty"`
+	Suspensions         []uint32               `protobuf:"varint,5,rep,packed,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Absences            []uint32               `protobuf:"varint,6,rep,packed,name=absences,proto3" json:"absences,omitempty"`
+	Demotions           []uint32               `protobuf:"varint,160,rep,packed,name=demotions,proto3" json:"demotions,omitempty"`
+	Watermark           uint64                 `protobuf:"varint,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	ConfirmedMachines   []uint32               `protobuf:"varint,8,rep,packed,name=confirmed_machines,json=confirmedMachines,proto3" json:"confirmed_machines,omitempty"`
+	ConfirmedIndexes    []uint64               `protobuf:"varint,9,rep,packed,name=confirmed_indexes,json=confirmedIndexes,proto3" json:"confirmed_indexes,omitempty"`
+	Generation          uint32                 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
+	WaiverEdges         []uint32               `protobuf:"varint,13,rep,packed,name=waiver_edges,json=waiverEdges,proto3" json:"waiver_edges,omitempty"`
+	WaiverCauses        []byte                 `protobuf:"bytes,14,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
+	LocalWaivers        []*LocalWaiver         `protobuf:"bytes,345,rep,name=local_waivers,json=localWaivers,proto3" json:"local_waivers,omitempty"`
+	WaveGeneration      uint32                 `protobuf:"varint,15,opt,name=wave_generation,json=waveGeneration,proto3" json:"wave_generation,omitempty"`
+	WaveInstances       []uint32               `protobuf:"varint,16,rep,packed,name=wave_instances,json=waveInstances,proto3" json:"wave_instances,omitempty"`
+	Controls            []*Control             `protobuf:"bytes,18,rep,name=controls,proto3" json:"controls,omitempty"`
+	ArmsAfterOutage     bool                   `protobuf:"varint,19,opt,name=arms_after_outage,json=armsAfterOutage,proto3" json:"arms_after_outage,omitempty"`
+	HoldDelay           int64                  `protobuf:"varint,100,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
+	MaxSilence          int64                  `protobuf:"varint,103,opt,name=max_silence,json=maxSilence,proto3" json:"max_silence,omitempty"`
+	FailureResets       []uint32               `protobuf:"varint,80,rep,packed,name=failure_resets,json=failureResets,proto3" json:"failure_resets,omitempty"`
+	Time                int64                  `protobuf:"varint,30,opt,name=time,proto3" json:"time,omitempty"`
+	Durations           *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
+	ObservedEdges       []*ObservedEdge        `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
+	DroppedEdges        []*ObservedEdge        `protobuf:"bytes,421,rep,name=dropped_edges,json=droppedEdges,proto3" json:"dropped_edges,omitempty"` // only service and dependency
+	TrustChanges        []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
+	SyncUpdates         []*SyncUpdate          `protobuf:"bytes,320,rep,name=sync_updates,json=syncUpdates,proto3" json:"sync_updates,omitempty"`
+	PlanChunk           *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
+	PlanActivation      *PlanActivation        `protobuf:"bytes,41,opt,name=plan_activation,json=planActivation,proto3" json:"plan_activation,omitempty"`
+	Replacements        *ReplacementCommands   `protobuf:"bytes,51,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	Preemptions         []*Preemption          `protobuf:"bytes,90,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
+	AdvisoryPreemptions []*AdvisoryPreemption  `protobuf:"bytes,91,rep,name=advisory_preemptions,json=advisoryPreemptions,proto3" json:"advisory_preemptions,omitempty"`
+	Excuses             *Excuses               `protobuf:"bytes,92,opt,name=excuses,proto3" json:"excuses,omitempty"`
+	Preparations        []uint32               `protobuf:"varint,180,rep,packed,name=preparations,proto3" json:"preparations,omitempty"`
+	PowerEvidence       *PowerEvidence         `protobuf:"bytes,150,opt,name=power_evidence,json=powerEvidence,proto3" json:"power_evidence,omitempty"`
+	Gates               *GateCommands          `protobuf:"bytes,260,opt,name=gates,proto3" json:"gates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerBatch) Reset() {
@@ -696,6 +698,20 @@ func (x *LedgerBatch) GetReplacements() *ReplacementCommands {
 func (x *LedgerBatch) GetPreemptions() []*Preemption {
 	if x != nil {
 		return x.Preemptions
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetAdvisoryPreemptions() []*AdvisoryPreemption {
+	if x != nil {
+		return x.AdvisoryPreemptions
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetExcuses() *Excuses {
+	if x != nil {
+		return x.Excuses
 	}
 	return nil
 }
@@ -1156,6 +1172,213 @@ func (x *Preemption) GetIsAnticipated() bool {
 	return false
 }
 
+// Asks agents to end starts. The victims are columns of equal length.
+type AdvisoryPreemption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        uint32                 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Evidence      string                 `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Instances     []uint32               `protobuf:"varint,3,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	Generations   []uint32               `protobuf:"varint,4,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Ages          []int64                `protobuf:"varint,5,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvisoryPreemption) Reset() {
+	*x = AdvisoryPreemption{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvisoryPreemption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvisoryPreemption) ProtoMessage() {}
+
+func (x *AdvisoryPreemption) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvisoryPreemption.ProtoReflect.Descriptor instead.
+func (*AdvisoryPreemption) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AdvisoryPreemption) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *AdvisoryPreemption) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *AdvisoryPreemption) GetInstances() []uint32 {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *AdvisoryPreemption) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *AdvisoryPreemption) GetAges() []int64 {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
+}
+
+// Columns of equal length.
+type Excuses struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Instances         []uint32               `protobuf:"varint,1,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	Generations       []uint32               `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	RemainingFailures []uint32               `protobuf:"varint,3,rep,packed,name=remaining_failures,json=remainingFailures,proto3" json:"remaining_failures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Excuses) Reset() {
+	*x = Excuses{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Excuses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Excuses) ProtoMessage() {}
+
+func (x *Excuses) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Excuses.ProtoReflect.Descriptor instead.
+func (*Excuses) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Excuses) GetInstances() []uint32 {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *Excuses) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *Excuses) GetRemainingFailures() []uint32 {
+	if x != nil {
+		return x.RemainingFailures
+	}
+	return nil
+}
+
+// What evidence has done to the attempts of an instance or a replacement in this boot.
+type AttemptRecord struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Instance           uint32                 `protobuf:"varint,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	ExcusedCount       uint32                 `protobuf:"varint,2,opt,name=excused_count,json=excusedCount,proto3" json:"excused_count,omitempty"`
+	PreemptionCount    uint32                 `protobuf:"varint,3,opt,name=preemption_count,json=preemptionCount,proto3" json:"preemption_count,omitempty"`
+	AdvisoryPreemption uint32                 `protobuf:"varint,4,opt,name=advisory_preemption,json=advisoryPreemption,proto3" json:"advisory_preemption,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AttemptRecord) Reset() {
+	*x = AttemptRecord{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptRecord) ProtoMessage() {}
+
+func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
+func (*AttemptRecord) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AttemptRecord) GetInstance() uint32 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *AttemptRecord) GetExcusedCount() uint32 {
+	if x != nil {
+		return x.ExcusedCount
+	}
+	return 0
+}
+
+func (x *AttemptRecord) GetPreemptionCount() uint32 {
+	if x != nil {
+		return x.PreemptionCount
+	}
+	return 0
+}
+
+func (x *AttemptRecord) GetAdvisoryPreemption() uint32 {
+	if x != nil {
+		return x.AdvisoryPreemption
+	}
+	return 0
+}
+
 type ReplacementCommands struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Retirements []uint32               `protobuf:"fixed32,1,rep,packed,name=retirements,proto3" json:"retirements,omitempty"`
@@ -1170,7 +1393,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1405,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[12]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1418,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -1251,7 +1474,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1486,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[13]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1499,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -1356,7 +1579,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1591,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[14]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1604,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1424,7 +1647,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1659,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1672,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1492,7 +1715,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1727,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1740,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1604,7 +1827,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1839,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1852,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1679,7 +1902,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1914,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1927,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -1750,6 +1973,8 @@ type LedgerSnapshot struct {
 	WaiverCauses           []byte                    `protobuf:"bytes,12,opt,name=waiver_causes,json=waiverCauses,proto3" json:"waiver_causes,omitempty"`
 	LocalWaivers           []*LocalWaiver            `protobuf:"bytes,345,rep,name=local_waivers,json=localWaivers,proto3" json:"local_waivers,omitempty"` // each limits the timeout of its edge in waiver_causes
 	InstanceHolds          []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
+	AttemptRecords         []*AttemptRecord          `protobuf:"bytes,91,rep,name=attempt_records,json=attemptRecords,proto3" json:"attempt_records,omitempty"` // only those that are not zero
+	DisabledInferences     uint32                    `protobuf:"varint,92,opt,name=disabled_inferences,json=disabledInferences,proto3" json:"disabled_inferences,omitempty"`
 	Events                 []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
 	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby              bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
@@ -1777,7 +2002,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2014,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2027,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -1936,6 +2161,20 @@ func (x *LedgerSnapshot) GetInstanceHolds() []byte {
 		return x.InstanceHolds
 	}
 	return nil
+}
+
+func (x *LedgerSnapshot) GetAttemptRecords() []*AttemptRecord {
+	if x != nil {
+		return x.AttemptRecords
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetDisabledInferences() uint32 {
+	if x != nil {
+		return x.DisabledInferences
+	}
+	return 0
 }
 
 func (x *LedgerSnapshot) GetEvents() []*LedgerEvent {
@@ -2096,7 +2335,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2347,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2413,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2425,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2438,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2383,7 +2622,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"=\n" +
 	"\vLocalWaiver\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
-	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x93\f\n" +
+	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x91\r\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2421,7 +2660,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"plan_chunk\x18( \x01(\v2\x13.lumen.v1.PlanChunkR\tplanChunk\x12A\n" +
 	"\x0fplan_activation\x18) \x01(\v2\x18.lumen.v1.PlanActivationR\x0eplanActivation\x12A\n" +
 	"\freplacements\x183 \x01(\v2\x1d.lumen.v1.ReplacementCommandsR\freplacements\x126\n" +
-	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12#\n" +
+	"\vpreemptions\x18Z \x03(\v2\x14.lumen.v1.PreemptionR\vpreemptions\x12O\n" +
+	"\x14advisory_preemptions\x18[ \x03(\v2\x1c.lumen.v1.AdvisoryPreemptionR\x13advisoryPreemptions\x12+\n" +
+	"\aexcuses\x18\\ \x01(\v2\x11.lumen.v1.ExcusesR\aexcuses\x12#\n" +
 	"\fpreparations\x18\xb4\x01 \x03(\rR\fpreparations\x12?\n" +
 	"\x0epower_evidence\x18\x96\x01 \x01(\v2\x17.lumen.v1.PowerEvidenceR\rpowerEvidence\x12-\n" +
 	"\x05gates\x18\x84\x02 \x01(\v2\x16.lumen.v1.GateCommandsR\x05gates\"\xf4\x01\n" +
@@ -2469,7 +2710,22 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10victim_instances\x18\x02 \x03(\rR\x0fvictimInstances\x12-\n" +
 	"\x12victim_generations\x18\x03 \x03(\rR\x11victimGenerations\x12#\n" +
 	"\rallows_repeat\x18\x04 \x01(\bR\fallowsRepeat\x12&\n" +
-	"\x0eis_anticipated\x18\xdc\x01 \x01(\bR\risAnticipated\"\xba\x01\n" +
+	"\x0eis_anticipated\x18\xdc\x01 \x01(\bR\risAnticipated\"\x9c\x01\n" +
+	"\x12AdvisoryPreemption\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1a\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x1c\n" +
+	"\tinstances\x18\x03 \x03(\rR\tinstances\x12 \n" +
+	"\vgenerations\x18\x04 \x03(\rR\vgenerations\x12\x12\n" +
+	"\x04ages\x18\x05 \x03(\x03R\x04ages\"x\n" +
+	"\aExcuses\x12\x1c\n" +
+	"\tinstances\x18\x01 \x03(\rR\tinstances\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\rR\vgenerations\x12-\n" +
+	"\x12remaining_failures\x18\x03 \x03(\rR\x11remainingFailures\"\xac\x01\n" +
+	"\rAttemptRecord\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\rR\binstance\x12#\n" +
+	"\rexcused_count\x18\x02 \x01(\rR\fexcusedCount\x12)\n" +
+	"\x10preemption_count\x18\x03 \x01(\rR\x0fpreemptionCount\x12/\n" +
+	"\x13advisory_preemption\x18\x04 \x01(\rR\x12advisoryPreemption\"\xba\x01\n" +
 	"\x13ReplacementCommands\x12 \n" +
 	"\vretirements\x18\x01 \x03(\aR\vretirements\x12\x1f\n" +
 	"\vcreated_ids\x18\x02 \x03(\aR\n" +
@@ -2522,7 +2778,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xbe\x14\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xb1\x15\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2546,7 +2802,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x11budget_milliwatts\x18\v \x03(\x03R\x10budgetMilliwatts\x12#\n" +
 	"\rwaiver_causes\x18\f \x01(\fR\fwaiverCauses\x12;\n" +
 	"\rlocal_waivers\x18\xd9\x02 \x03(\v2\x15.lumen.v1.LocalWaiverR\flocalWaivers\x12%\n" +
-	"\x0einstance_holds\x18\r \x01(\fR\rinstanceHolds\x12-\n" +
+	"\x0einstance_holds\x18\r \x01(\fR\rinstanceHolds\x12@\n" +
+	"\x0fattempt_records\x18[ \x03(\v2\x17.lumen.v1.AttemptRecordR\x0eattemptRecords\x12/\n" +
+	"\x13disabled_inferences\x18\\ \x01(\rR\x12disabledInferences\x12-\n" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
@@ -2613,7 +2871,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2627,26 +2885,29 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*MachineContact)(nil),           // 9: lumen.v1.MachineContact
 	(*RebootLoop)(nil),               // 10: lumen.v1.RebootLoop
 	(*Preemption)(nil),               // 11: lumen.v1.Preemption
-	(*ReplacementCommands)(nil),      // 12: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 13: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 14: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 15: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 16: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 17: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 18: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 19: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 20: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 21: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 22: lumen.v1.Control
-	(*TrustChange)(nil),              // 23: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 24: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 25: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 26: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 27: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 28: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 29: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 30: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 31: lumen.v1.LoweredMinReady
+	(*AdvisoryPreemption)(nil),       // 12: lumen.v1.AdvisoryPreemption
+	(*Excuses)(nil),                  // 13: lumen.v1.Excuses
+	(*AttemptRecord)(nil),            // 14: lumen.v1.AttemptRecord
+	(*ReplacementCommands)(nil),      // 15: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 16: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 17: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 18: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 19: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 20: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 21: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 22: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 23: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 24: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 25: lumen.v1.Control
+	(*TrustChange)(nil),              // 26: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 27: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 28: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 29: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 30: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 31: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 32: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 33: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 34: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2655,43 +2916,46 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
-	22, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	15, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	25, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	18, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
 	6,  // 8: lumen.v1.LedgerBatch.observed_edges:type_name -> lumen.v1.ObservedEdge
 	6,  // 9: lumen.v1.LedgerBatch.dropped_edges:type_name -> lumen.v1.ObservedEdge
-	23, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	24, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	25, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	26, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	12, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	26, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	27, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	28, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	29, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	15, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
 	11, // 15: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	8,  // 16: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	7,  // 17: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	20, // 18: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	17, // 19: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	18, // 20: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	21, // 21: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	4,  // 22: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
-	27, // 23: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	16, // 24: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 25: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	15, // 26: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	6,  // 27: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
-	28, // 28: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	29, // 29: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	30, // 30: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	13, // 31: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	14, // 32: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	31, // 33: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	9,  // 34: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	9,  // 35: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	9,  // 36: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	10, // 37: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 16: lumen.v1.LedgerBatch.advisory_preemptions:type_name -> lumen.v1.AdvisoryPreemption
+	13, // 17: lumen.v1.LedgerBatch.excuses:type_name -> lumen.v1.Excuses
+	8,  // 18: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	7,  // 19: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	23, // 20: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	20, // 21: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	21, // 22: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	24, // 23: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	4,  // 24: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
+	14, // 25: lumen.v1.LedgerSnapshot.attempt_records:type_name -> lumen.v1.AttemptRecord
+	30, // 26: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	19, // 27: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 28: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	18, // 29: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	6,  // 30: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
+	31, // 31: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	32, // 32: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	33, // 33: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	16, // 34: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	17, // 35: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	34, // 36: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	9,  // 37: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	9,  // 38: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	9,  // 39: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	10, // 40: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2709,7 +2973,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,8 @@ type Config struct {
 	Policy Policy
 	// IsUntimed marks a run whose durations are not realistic. They stay out of the ledger, and nothing is replaced.
 	IsUntimed bool
+	// DisabledInferences stay off whatever the ledger says. A rehearsal sets them to get a reference.
+	DisabledInferences ledger.Inferences
 }
 
 // Scheduler combines its parts into passes. The embedded parts share one trackedState, and use neither

@@ -14,6 +14,8 @@ type trackedState struct {
 	speed     clock.Speed
 	isUntimed bool
 
+	disabledInferences ledger.Inferences // as in Config
+
 	instances    []trackedInstance
 	services     []trackedService
 	groups       []region.ServiceID // the services with start_together
@@ -32,7 +34,7 @@ func newTrackedState(state *ledger.State, config Config) *trackedState {
 	compiled := state.Plan()
 	instances := make([]trackedInstance, len(compiled.Instances))
 	return &trackedState{
-		state: state, plan: compiled, speed: config.Speed, isUntimed: config.IsUntimed,
+		state: state, plan: compiled, speed: config.Speed, isUntimed: config.IsUntimed, disabledInferences: config.DisabledInferences,
 		instances: instances, services: make([]trackedService, len(compiled.Services)), shares: newShares(state, instances),
 		failingStartCounts: map[region.MachineID]int32{},
 	}

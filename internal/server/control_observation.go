@@ -18,17 +18,27 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		encoded, _ := json.Marshal(control.ConvertEvent(event)) // only a wall clock past the year 9999 has no encoding
 		r.config.Recorder.Record(history.Event{Time: now, Kind: history.OperatorEvent, Node: r.config.Node, LedgerIndex: event.Index, Detail: string(encoded)})
 	}
-	recordStops := func(victims []region.Grant, detail string) {
-		for _, victim := range victims {
-			placement := state.GetPlacement(victim.Instance)
-			r.config.Recorder.Record(history.Event{
-				Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: detail,
-				Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(victim.Instance), Generation: victim.Generation,
-			})
+	recordGrant := func(grant region.Grant, detail string, count int) {
+		placement := state.GetPlacement(grant.Instance)
+		r.config.Recorder.Record(history.Event{
+			Time: now, Kind: history.ControlApplied, Node: r.config.Node, LedgerIndex: state.Index(), Detail: detail, Digest: uint64(count),
+			Machine: placement.Machine, Service: placement.Service, Index: state.Plan().GetOrdinal(grant.Instance), Generation: grant.Generation,
+		})
+	}
+	for _, victim := range changes.Preempted {
+		recordGrant(victim, history.PreemptionDetail, 0)
+	}
+	for _, victim := range changes.Evicted {
+		recordGrant(victim, history.DetailEviction, 0)
+	}
+	for _, preemption := range changes.AdvisoryPreemptions {
+		for _, victim := range preemption.Victims {
+			recordGrant(victim.Grant, history.PreemptionDetail+"_"+preemption.Reason.String(), 0)
 		}
 	}
-	recordStops(changes.Preempted, history.PreemptionDetail)
-	recordStops(changes.Evicted, history.DetailEviction)
+	for _, excuse := range changes.Excuses {
+		recordGrant(excuse.Grant, history.DetailExcuse, excuse.AttemptCount)
+	}
 	for _, id := range changes.DowntimeHolds {
 		placement, detail := state.Plan().Instances[id], history.DetailRelease
 		if state.GetInstance(id).IsHeldAfterDowntime() {
@@ -51,6 +61,8 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 		switch control.Action {
 		case ledger.ActionSetBudget:
 			event.Domain, event.Budget = region.DomainID(control.Target.ID), control.Budget
+		case ledger.ActionDisableInference, ledger.ActionEnableInference:
+			event.Digest = uint64(control.Inferences)
 		case ledger.ActionAllowOn:
 			continue
 		case ledger.ActionWaive:

@@ -108,7 +108,8 @@ func (s *ledgerSource) GetAssignment(id region.MachineID, fromIndex region.Ledge
 	machine := s.state.GetMachine(id)
 	assignment := protocol.Assignment{
 		Machine: id, IsConfirmed: machine.Status.IsConfirmed(), Registration: machine.Registration, Nonce: machine.Nonce, Sequence: machine.Sequence,
-		Stops: s.state.ListStops(id), Preemptions: s.state.ListPreemptions(id), Owner: machine.Owner, IsFenced: machine.IsFenced,
+		Stops: s.state.ListStops(id), Preemptions: s.state.ListPreemptions(id), Advisories: s.state.ListAdvisoryPreemptions(id),
+		Owner: machine.Owner, IsFenced: machine.IsFenced,
 		Replacements: s.state.ListHostedReplacements(id),
 	}
 	if machine.Sequence > 0 && s.state.CountMachineStarts(id) == 0 {

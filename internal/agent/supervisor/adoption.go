@@ -177,7 +177,7 @@ func (a *attempt) adopt(pids []int, hasSavedSpec bool) (err error) {
 		switch {
 		case len(pids) == 0 && isOneshot && r.KillAt == 0 && a.hasSavedSuccess():
 			r.Phase = region.PhaseCompleted
-		case len(pids) == 0 && a.wasLaunchAbandoned():
+		case len(pids) == 0 && (a.wasLaunchAbandoned() || r.isPreempted()):
 			r.Phase = region.PhaseReturned
 		case len(pids) == 0:
 			r.Phase = region.PhaseExited

@@ -50,6 +50,7 @@ type attempt struct {
 	notified            latch // one of its processes sent READY=1
 	stopRequested       latch // by a stop order, or a newer grant
 	preemptionRequested latch
+	preemptionAdvised   latch
 	finished            latch        // its goroutine has returned
 	stopAnnounced       latch        // one of its processes sent STOPPING=1
 	succeeded           latch        // its wrapper has reported exit status 0
@@ -116,6 +117,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		stopRequested:       newLatch(),
 		launchCanceled:      newLatch(),
 		preemptionRequested: newLatch(),
+		preemptionAdvised:   newLatch(),
 		finished:            newLatch(),
 		gated:               newGatedState(r, spec),
 		sequence:            probe.Sequence{History: r.getProbeHistory()},
@@ -137,13 +139,16 @@ func (a *attempt) supervise(ctx context.Context) {
 	defer a.tree.release()
 	if a.record.KillAt == 0 && a.monitor(ctx) {
 		a.record.KillAt = cmp.Or(a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
-		a.record.IsStopTemporary = !hasFired(a.stopRequested)
+		a.record.IsStopTemporary, a.record.PreemptedAt = !hasFired(a.stopRequested), 0
+		a.saveRecord()
+	} else if a.record.KillAt == 0 && a.record.isPreempted() && ctx.Err() == nil { // its other processes have had their signal, and may be saving data
+		a.record.KillAt, a.record.SignaledAt = clock.Never, a.record.PreemptedAt
 		a.saveRecord()
 	}
 	if ctx.Err() != nil || a.closeEndedGrant() || a.stop(ctx) != nil {
 		return
 	}
-	if a.wasLaunchAbandoned() {
+	if a.wasLaunchAbandoned() || a.record.isPreempted() {
 		a.setPhase(region.PhaseReturned)
 		return
 	}
@@ -159,7 +164,7 @@ func (a *attempt) supervise(ctx context.Context) {
 }
 
 // monitor reports readiness and the warmup's end. It returns true if the attempt must be stopped,
-// and false if its main process has exited or ctx has ended.
+// and false if its main process has exited, has announced that after an advisory preemption, or ctx has ended.
 func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 	var exited <-chan struct{}
 	switch {
@@ -205,6 +210,9 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		case <-a.getPreemptionRequest():
 			a.acceptPreemption()
 			return true
+		case <-a.getPreemptionAdvice():
+			a.acceptPreemptionAdvice(ctx)
+			restartProbes()
 		case <-exited:
 			exited = nil
 			if !a.isExternal() || a.wasLaunchAbandoned() {
@@ -231,6 +239,9 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 		case <-warmupEnded:
 			a.setReadiness(a.record.Phase.IsReady())
 		case <-stopAnnounced:
+			if a.record.isPreempted() {
+				return false
+			}
 			probes.stop()
 			probes, stopAnnounced = probing{stop: func() {}}, nil
 			a.reportUnready() // the probes may resume, so withdrawn stays unset

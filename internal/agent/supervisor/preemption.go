@@ -10,10 +10,14 @@ import (
 
 // Preempt implements Runner. A launched external instance without a stop_command keeps running, and its grant stays open.
 func (s *Supervisor) Preempt(grant region.Grant) {
+	s.requestPreemption(grant, func(a *attempt) latch { return a.preemptionRequested })
+}
+
+func (s *Supervisor) requestPreemption(grant region.Grant, getRequest func(*attempt) latch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if a := s.attempts[grant.Instance]; a != nil && a.grant == grant {
-		a.requestEnd(a.preemptionRequested)
+		a.requestEnd(getRequest(a))
 	}
 }
 
@@ -34,7 +38,7 @@ func (a *attempt) acceptPreemption() {
 }
 
 // terminateTree ends the processes of the attempt. With a KillAt of clock.Never it only sends SIGTERM,
-// until a stop order begins the stop_timeout.
+// until a stop order or start_timeout begins the stop_timeout.
 func (a *attempt) terminateTree(ctx context.Context) error {
 	killAt := cmp.Or(a.record.CleanupKillAt, a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
 	getKillTime := func() clock.Instant {
@@ -68,9 +72,12 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 	if killAt == clock.Never {
 		untilStopOrder, cancel := context.WithCancel(ctx)
 		defer cancel()
+		startTimedOut := startTimer(cmp.Or(a.record.TimeoutAt, clock.Never))
 		go func() {
 			select {
 			case <-a.stopRequested.done:
+				cancel()
+			case <-startTimedOut:
 				cancel()
 			case <-untilStopOrder.Done():
 			}

@@ -109,6 +109,7 @@ func (a *attempt) startProbing(ctx context.Context) probing {
 	}
 	var prober sync.WaitGroup
 	prober.Go(func() {
+		a.awaitPreemptedExit(ctx, initial)
 		if isRecheck {
 			deliver(verdict{failure: source.probeAgain(ctx, initial)})
 		}

@@ -45,6 +45,7 @@ type record struct {
 	ReadyAt       clock.Instant `json:"ready_at,omitempty"`        // of the first readiness, if an agent saw the start
 	UnreadyAt     clock.Instant `json:"unready_at,omitempty"`      // when readiness ends unless a probe succeeds
 	SignaledAt    clock.Instant `json:"signaled_at,omitempty"`     // the processes of that time have got SIGTERM
+	PreemptedAt   clock.Instant `json:"preempted_at,omitempty"`    // when an advisory preemption sent SIGTERM
 	CleanupKillAt clock.Instant `json:"cleanup_kill_at,omitempty"` // the end of stop_timeout, if KillAt sets none
 	Notification  notifyState   `json:"notification,omitzero"`     // a new state holder does not have it
 

@@ -83,6 +83,9 @@ type Runner interface {
 	Stop(grant region.Grant)
 	// Preempt is Stop, except that it spares an attempt that has been ready, and sends no SIGKILL without a start_timeout.
 	Preempt(grant region.Grant)
+	// AdvisePreemption sends one SIGTERM to a daemon that has neither been ready nor extended its timeout. If that then
+	// exits before it is ready, it reports PhaseReturned.
+	AdvisePreemption(grant region.Grant)
 	// Observe replaces the set of instances that are probed without an attempt. They are never
 	// signaled, and report PhaseObserved or PhaseUnobserved with generation 0.
 	Observe(instances []region.InstanceID)

@@ -37,7 +37,7 @@ const (
 	// PhaseExited means that the process and its descendants ended, or that the launch failed.
 	// Before readiness this is a failed attempt.
 	PhaseExited
-	// PhaseReturned means that the agent did not launch the grant. It is no failed attempt.
+	// PhaseReturned means that the agent did not launch the grant, or has ended the start for an advisory preemption. It is no failed attempt.
 	PhaseReturned
 	// PhaseExitedAfterReady is how an agent reports the exit of an instance whose attempt had succeeded.
 	// The report may replace that of the readiness, and the ledger must still count no failed attempt.

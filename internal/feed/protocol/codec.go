@@ -165,7 +165,7 @@ func DecodeUpdate(message *lumenpb.FeedUpdate) (*Update, error) {
 	}
 	for _, encoded := range message.Assignments {
 		if len(encoded.GrantInstances) != len(encoded.GrantGenerations) || len(encoded.StopInstances) != len(encoded.StopGenerations) ||
-			len(encoded.PreemptedInstances) != len(encoded.PreemptedGenerations) {
+			len(encoded.PreemptedInstances) != len(encoded.PreemptedGenerations) || len(encoded.AdvisedInstances) != len(encoded.AdvisedGenerations) {
 			return nil, fmt.Errorf("decode update: the grant or stop columns of machine %d differ in length", encoded.Machine)
 		}
 		completions, err := ledger.DecodeInstanceStates(encoded.Completions)
@@ -232,6 +232,8 @@ func encodeAssignment(assignment Assignment) *lumenpb.FeedUpdate_Assignment {
 
 		PreemptedInstances:   column.Map(assignment.Preemptions, getInstanceColumn),
 		PreemptedGenerations: column.Map(assignment.Preemptions, getGenerationColumn),
+		AdvisedInstances:     column.Map(assignment.Advisories, getInstanceColumn),
+		AdvisedGenerations:   column.Map(assignment.Advisories, getGenerationColumn),
 	}
 }
 
@@ -249,6 +251,7 @@ func decodeAssignment(message *lumenpb.FeedUpdate_Assignment) Assignment {
 		Grants:       decodeGrants(message.GrantInstances, message.GrantGenerations),
 		Stops:        decodeGrants(message.StopInstances, message.StopGenerations),
 		Preemptions:  decodeGrants(message.PreemptedInstances, message.PreemptedGenerations),
+		Advisories:   decodeGrants(message.AdvisedInstances, message.AdvisedGenerations),
 		Replacements: column.Convert[region.InstanceID](message.Replacements),
 		Held:         column.Convert[region.InstanceID](message.HeldInstances),
 		Owner:        ledger.Owner(message.Owner),

@@ -96,6 +96,7 @@ type Assignment struct {
 	Grants       []region.Grant         // all open grants that are not yet ready; while Sequence is 0, all external ones too
 	Stops        []region.Grant         // the open grants that the agent must end
 	Preemptions  []region.Grant         // those that it must end unless they have become ready
+	Advisories   []region.Grant         // the starts with a ledger.AdvisoryPreemption
 	Held         []region.InstanceID    // those of Grants that it must return unless it has launched them
 	Replacements []region.InstanceID    // all that the machine has, also before their grants
 	Owner        ledger.Owner

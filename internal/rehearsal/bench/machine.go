@@ -107,6 +107,8 @@ func (*machine) Stop(region.Grant) {}
 
 func (*machine) Preempt(region.Grant) {}
 
+func (*machine) AdvisePreemption(region.Grant) {}
+
 func (*machine) Observe([]region.InstanceID) {}
 
 func (*machine) SetSpecs(map[region.InstanceID]supervisor.Spec) {}

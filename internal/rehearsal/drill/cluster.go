@@ -129,7 +129,7 @@ func (c *cluster) buildArguments(role string, number int) []string {
 
 func (c *cluster) buildSettings(config Config, isUntimed bool) child.Settings {
 	settings := child.Settings{
-		Executable: c.executable, Services: config.Services, Speed: config.Speed, Policy: config.Policy, IsUntimed: isUntimed,
+		Executable: c.executable, Services: config.Services, Speed: config.Speed, Policy: config.Policy, DisabledInferences: config.DisabledInferences, IsUntimed: isUntimed,
 		AgentOptions:        config.AgentOptions,
 		SingleThreadedFakes: config.SingleThreadedFakes,
 		RunsFenceCommand:    config.RunsFenceCommand || config.Services == child.RealServices,

@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
@@ -34,7 +35,9 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Speed    clock.Speed // 0 means 1
 	Policy   scheduler.Policy
-	Services child.ServiceMode // "" means child.FakeServices
+	// DisabledInferences is as in scheduler.Config.
+	DisabledInferences ledger.Inferences
+	Services           child.ServiceMode // "" means child.FakeServices
 	// SingleThreadedFakes makes a fake take 1 PID instead of about 4. It is off because it relies on
 	// details of the Go runtime; turn it on for a region that the PID limit refuses
 	// (journal/drill-fake-processes.md).

@@ -41,7 +41,7 @@ func (t *Tracker) countTrip(domain region.DomainID) {
 func (t *Tracker) countStop(state *instanceState, detail string) {
 	switch {
 	case !state.live || state.isStopped:
-	case detail == history.PreemptionDetail:
+	case detail == history.PreemptionDetail, detail == history.DetailAdvisoryPreemption:
 		t.totals.PreemptionCount++
 	case detail == history.DetailShedding:
 		t.totals.ShedCount++

@@ -38,7 +38,10 @@ func (s *simulator) receiveUpdate(message *update) {
 		agent.handledIndex = message.index
 		s.handleGrants(message)
 		for _, grant := range message.Preemptions {
-			s.preemptProcess(grant)
+			s.preemptProcess(grant, history.PreemptionDetail, region.PhaseExited)
+		}
+		for _, grant := range message.Advisories {
+			s.preemptProcess(grant, history.DetailAdvisoryPreemption, region.PhaseReturned)
 		}
 		for _, grant := range message.Stops {
 			s.stopProcess(grant)
@@ -86,14 +89,14 @@ func (s *simulator) handleGrants(message *update) {
 	}
 }
 
-func (s *simulator) preemptProcess(grant region.Grant) {
+func (s *simulator) preemptProcess(grant region.Grant, detail string, finalPhase region.Phase) {
 	if s.emulator.GetState(grant.Instance) == (region.InstanceState{Grant: grant, Phase: region.PhaseStarting}) {
 		placement := s.emulator.GetPlacement(grant.Instance)
 		s.recordEvent(history.Event{
-			Kind: history.StopReceived, Detail: history.PreemptionDetail,
+			Kind: history.StopReceived, Detail: detail,
 			Machine: placement.Machine, Service: placement.Service, Index: s.plan.GetOrdinal(grant.Instance), Generation: grant.Generation,
 		})
-		s.emulator.Preempt(s.now, grant)
+		s.emulator.Preempt(s.now, grant, finalPhase)
 	}
 }
 

@@ -60,7 +60,7 @@ func checkLivenessWithLoweredBudgets(seed uint64) livenessResult {
 		run.scheduleFaultStep(stopTime+time.Second, func() { // a simulated agent stops only processes that have been ready
 			for _, id := range config.Plan.Services[dependentID].Instances {
 				if process := run.emulator.GetState(id); process.Phase == region.PhaseStarting {
-					run.emulator.Preempt(run.now, process.Grant)
+					run.emulator.Preempt(run.now, process.Grant, region.PhaseExited)
 				}
 			}
 		})

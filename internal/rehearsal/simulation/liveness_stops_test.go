@@ -56,7 +56,7 @@ func checkLivenessWithStops(seed uint64) livenessResult {
 		run.advanceClock(run.now.Add(time.Second))
 		for id := range region.InstanceID(len(config.Plan.Instances)) { // a simulated agent stops only processes that have been ready
 			if process := run.emulator.GetState(id); process.Phase == region.PhaseStarting && run.cluster.primary.State().GetInstance(id).IsStopping() {
-				run.emulator.Preempt(run.now, process.Grant)
+				run.emulator.Preempt(run.now, process.Grant, region.PhaseExited)
 			}
 		}
 	}

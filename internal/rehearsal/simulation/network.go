@@ -104,7 +104,7 @@ func (s *simulator) sendUpdate(id region.MachineID) {
 		index:      state.Index(),
 		isFresh:    leader.CanProveFreshness(s.now),
 	}
-	message.Preemptions, message.Stops = state.ListPreemptions(id), state.ListStops(id)
+	message.Preemptions, message.Advisories, message.Stops = state.ListPreemptions(id), state.ListAdvisoryPreemptions(id), state.ListStops(id)
 	for _, grant := range machine.stream.grants {
 		message.Grants = append(message.Grants, grant)
 		if !isGateOpen(state, grant.Instance) {

@@ -25,6 +25,7 @@ type controlState struct {
 	// unreadyTimes holds grants of services with an unready_timeout, which Lumen may stop without an operator.
 	unreadyTimes map[grantKey]clock.Instant
 	gateOpenings gateOpenings
+	inference    inferenceState
 }
 
 // instanceKey identifies an instance across plan versions, which renumber the checker's instance IDs.
@@ -52,10 +53,10 @@ func (c *Checker) validateControl(event *history.Event) error {
 	if isHoldEvent(event) {
 		return c.validateInstance(event)
 	}
-	if event.Detail == history.PreemptionDetail || event.Detail == history.DetailEviction {
+	switch event.Detail {
+	case history.PreemptionDetail, history.DetailEviction, history.DetailOverloadPreemption, history.DetailYieldPreemption, history.DetailExcuse:
 		return c.validateInstance(event)
-	}
-	if event.Detail == history.DetailMinReady {
+	case history.DetailMinReady:
 		return validateID("service", int(event.Service), len(c.services))
 	}
 	return errors.Join(validateID("domain", int(event.Domain), len(c.domains)), validateID("machine", int(event.Machine), len(c.machines)))
@@ -80,6 +81,14 @@ func (c *Checker) applyControl(event *history.Event) {
 		c.domains[event.Domain].commitBudget(event.Budget, c.now)
 	case history.PreemptionDetail:
 		controls.preempted[identifyGrant(event)] = event.LedgerIndex
+	case history.DetailOverloadPreemption, history.DetailYieldPreemption:
+		c.checkAdvisoryPreemption(event)
+	case history.DetailExcuse:
+		c.checkExcuse(event)
+	case "disable_inference":
+		controls.inference.disabledBits |= event.Digest
+	case "enable_inference":
+		controls.inference.disabledBits &^= event.Digest
 	case history.DetailEviction:
 		controls.evicted[identifyGrant(event)] = true
 		c.checkEviction(event)
@@ -115,8 +124,12 @@ func (c *Checker) applyControl(event *history.Event) {
 }
 
 func (c *Checker) checkStop(event *history.Event) {
-	if event.Detail == history.PreemptionDetail {
+	switch event.Detail {
+	case history.PreemptionDetail:
 		c.checkPreemption(event)
+		return
+	case history.DetailAdvisoryPreemption:
+		c.checkPreemptedStart(event, c.protocol.controls.inference.preempted[identifyGrant(event)])
 		return
 	}
 	controls := &c.protocol.controls

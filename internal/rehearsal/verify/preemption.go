@@ -27,14 +27,25 @@ func (c *Checker) checkPreemption(event *history.Event) {
 		return dependency.lastLoss != distantPast || readyCount < declared.MinReady ||
 			edge.MachineScope && readyCount < len(declared.Instances)
 	}
+	if c.checkPreemptedStart(event, isRecorded) &&
+		version.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(version.Hard[event.Service], hasLostInstance) {
+		c.reportViolation(rulePreemption, "%s is preempted, although it is in no group and no hard dependency has lost an instance", name)
+	}
+}
+
+// checkPreemptedStart checks what an agent must observe for every kind of preemption, and reports whether it has.
+func (c *Checker) checkPreemptedStart(event *history.Event, isRecorded bool) bool {
+	id := c.locateInstance(event)
+	name := c.layout.FormatInstance(id)
 	switch {
 	case !isRecorded:
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, for which the ledger has no such record", name, event.Generation)
 	case slices.ContainsFunc(c.protocol.records[id], func(record readyRecord) bool { return record.generation == event.Generation }):
 		c.reportViolation(rulePreemption, "%s is preempted in generation %d, in which its agent has reported it ready", name, event.Generation)
-	case version.Services[event.Service].StartTogether == manifest.TogetherNone && !slices.ContainsFunc(version.Hard[event.Service], hasLostInstance):
-		c.reportViolation(rulePreemption, "%s is preempted, although it is in no group and no hard dependency has lost an instance", name)
+	default:
+		return true
 	}
+	return false
 }
 
 func (c *Checker) countCertainRecords(service region.ServiceID, index region.LedgerIndex) (count int) {

@@ -23,7 +23,8 @@ type grantState struct {
 	nonce          region.Nonce
 	viewIndex      region.LedgerIndex
 	earliestCommit clock.Instant
-	held           bool // the agent has sent nothing that permits another grant
+	bootTime       clock.Instant // of the machine that received it
+	held           bool          // the agent has sent nothing that permits another grant
 }
 
 type protocolState struct {
@@ -45,6 +46,7 @@ func newProtocolState(layout *topology.Topology) *protocolState {
 		controls: controlState{
 			waived: map[waivedEdge]bool{}, holds: map[instanceKey]holdPeriod{}, preempted: map[grantKey]region.LedgerIndex{},
 			evicted: map[grantKey]bool{}, wasFenced: map[region.MachineID]bool{},
+			inference: inferenceState{preempted: map[grantKey]bool{}, counts: map[instanceKey]*bootCounts{}},
 		},
 		agents:  make([]agentState, len(layout.Machines)),
 		grants:  make([]grantState, len(layout.ServiceOf)),
@@ -112,7 +114,7 @@ func (c *Checker) receiveGrant(event *history.Event) {
 		agent.previousViewIndex, agent.viewIndex = agent.viewIndex, event.LedgerIndex
 	}
 	*grant = grantState{
-		generation: event.Generation, nonce: event.Nonce, viewIndex: event.LedgerIndex,
+		generation: event.Generation, nonce: event.Nonce, viewIndex: event.LedgerIndex, bootTime: c.machines[event.Machine].bootTime,
 		held:           event.Nonce == agent.nonce && agent.accepted,
 		earliestCommit: max(agent.registrationTime, c.protocol.log.findApplyTime(agent.previousViewIndex)),
 	}

@@ -39,6 +39,7 @@ var (
 	ruleNoMajority     = rule{"P5", "answer_without_majority"}
 	ruleUnexpectedExit = rule{"P6", "unexpected_exit"}
 	rulePreemption     = rule{"P6", "preemption"}
+	ruleExcuse         = rule{"P3", "excuse"}
 	ruleStopOrder      = rule{"P6", "stop_order"}
 )
 

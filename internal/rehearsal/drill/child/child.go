@@ -123,6 +123,7 @@ func (l *link) runNode(ctx context.Context, node region.NodeID) error {
 	}()
 	settings := coordinator.NewConfig()
 	settings.Scheduler.Speed, settings.Scheduler.Policy = l.settings.Speed, l.settings.Policy
+	settings.Scheduler.DisabledInferences = l.settings.DisabledInferences
 	settings.Scheduler.IsUntimed = l.settings.IsUntimed
 	return server.Run(ctx, server.Config{
 		Directory: l.settings.NodeDirectories[node-1], Coordinator: settings,

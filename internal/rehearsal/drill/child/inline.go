@@ -81,7 +81,10 @@ func (r *inlineRunner) startAttempt(state region.InstanceState, phaseTime ipc.Na
 }
 
 // Stop may follow the end of the attempt. The drill and the agent ignore a repeated exit.
-func (r *inlineRunner) Stop(grant region.Grant) {
+func (r *inlineRunner) Stop(grant region.Grant) { r.endAttempt(grant, region.PhaseExited) }
+
+// endAttempt reports the exit as reportedPhase.
+func (r *inlineRunner) endAttempt(grant region.Grant, reportedPhase region.Phase) {
 	r.goroutines.Go(func() {
 		isComplete := r.getSpec(grant.Instance).Type == manifest.TypeOneshot
 		if value, isRunning := r.running.Load(grant); isRunning {
@@ -90,16 +93,21 @@ func (r *inlineRunner) Stop(grant region.Grant) {
 			<-attempt.ended
 			isComplete = !attempt.finalPhase.IsOpen()
 		}
-		if state := (region.InstanceState{Grant: grant, Phase: region.PhaseExited}); !isComplete {
-			r.link.recordState(state)
-			r.config.Report(state)
+		if !isComplete {
+			r.link.recordState(region.InstanceState{Grant: grant, Phase: region.PhaseExited})
+			r.config.Report(region.InstanceState{Grant: grant, Phase: reportedPhase})
 		}
 	})
 }
 
-func (r *inlineRunner) Preempt(grant region.Grant) {
-	if r.link.table.GetState(grant.Instance).Phase <= region.PhaseStarting { // the table may lag behind the launch
-		r.Stop(grant)
+func (r *inlineRunner) Preempt(grant region.Grant) { r.endStart(grant, region.PhaseExited) }
+
+func (r *inlineRunner) AdvisePreemption(grant region.Grant) { r.endStart(grant, region.PhaseReturned) }
+
+func (r *inlineRunner) endStart(grant region.Grant, reportedPhase region.Phase) {
+	// The table may lag behind the launch, and then shows the end of the previous grant.
+	if state := r.link.table.GetState(grant.Instance); state.Phase <= region.PhaseStarting || state.Generation < grant.Generation {
+		r.endAttempt(grant, reportedPhase)
 	}
 }
 

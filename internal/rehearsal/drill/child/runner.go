@@ -74,7 +74,7 @@ func (l *link) mayFailProbes(instance region.InstanceID, service region.ServiceI
 func (l *link) openFakeRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
 	report := config.Report
 	config.Report = func(state region.InstanceState) {
-		if state.Phase == region.PhaseExited { // a fake cannot record its death by a signal
+		if state.Phase == region.PhaseExited || state.Phase == region.PhaseReturned { // a fake cannot record its death by a signal
 			l.pipe.Send(ipc.Header{Kind: ipc.KindReportedExit, State: state}, nil)
 		}
 		report(state)

@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/agent"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/rehearsal/drill/fake"
 	"lumen.example/lumen.git/internal/scheduler"
 )
@@ -35,6 +36,7 @@ type Settings struct {
 	RunsFenceCommand    bool
 	Speed               clock.Speed
 	Policy              scheduler.Policy
+	DisabledInferences  ledger.Inferences
 	// IsUntimed removes warmups and start timeouts, for the start that precedes the power cut.
 	IsUntimed bool
 	// IsModelled and Lookups, by service, are those of each fake.Attempt.

@@ -194,6 +194,13 @@ func (s *simulation) receiveUpdate(m *machine, now clock.Instant, upstream feed.
 	}
 }
 
+func (s *simulation) preemptProcess(m *machine, grant region.Grant, finalPhase region.Phase) {
+	m.process.addEffect(func() {
+		s.cancelLaunch(m, grant)
+		s.emulator.Preempt(s.now, grant, finalPhase)
+	})
+}
+
 func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	for _, state := range m.states {
 		m.core.ReportState(now, state)
@@ -209,10 +216,11 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 	}
 	for _, grant := range output.Preemptions {
 		s.result.Counts["preemption"]++
-		m.process.addEffect(func() {
-			s.cancelLaunch(m, grant)
-			s.emulator.Preempt(s.now, grant)
-		})
+		s.preemptProcess(m, grant, region.PhaseExited)
+	}
+	for _, grant := range output.Advisories {
+		s.result.Counts["advisory_preemption"]++
+		s.preemptProcess(m, grant, region.PhaseReturned)
 	}
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")
