@@ -27,7 +27,7 @@ const (
 	ReasonLocalDependency        // Rejection.Service is not ready on the machine
 	ReasonMachineLimit           // the machine's max_starts
 	ReasonServiceLimit           // the max_starts of Rejection.Service
-	ReasonDependentLimit         // the max_dependent_starts of Rejection.Service
+	ReasonDependentLimit         // Rejection.Limit, which is one of Rejection.Service
 	ReasonBudget                 // the budget of Rejection.Domain
 	ReasonIncompleteGroup        // the wave would leave a start_together group below min_ready
 	ReasonPaused                 // an operator has paused the region
@@ -54,6 +54,7 @@ type Rejection struct {
 	Reason  Reason
 	Service region.ServiceID
 	Domain  region.DomainID
+	Limit   manifest.DependentLimitID
 }
 
 // RejectedGrant is a proposed grant that the state machine dropped.

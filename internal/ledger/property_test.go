@@ -20,7 +20,7 @@ machines:
 services:
   - {name: disk, type: oneshot, machines: [m1, m2], start_watts: 5}
   - {name: db, machines: [m1, m2, m2], start_together: true, start_watts: 3, run_watts: 1, max_dependent_starts: 1}
-  - {name: app, machines: [m1, m2], depends_on: [db], start_watts: 4, run_watts: 2, max_attempts: 3}
+  - {name: app, machines: [m1, m2], depends_on: [db], max_dependent_load: 1, start_watts: 4, run_watts: 2, max_attempts: 3}
   - {name: log, machines: [m1, m2], depends_on: [{service: disk, scope: machine}, {service: app, kind: soft}], max_starts: 1}
 `
 

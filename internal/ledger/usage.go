@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -11,12 +9,12 @@ import (
 // usage is what open grants hold of the budgets and start limits.
 type usage struct {
 	plan            *plan.Plan
-	draw            []region.Milliwatts  // by domain, over its subtree, idle watts included
-	freedIdle       []region.Milliwatts  // by domain: the idle_watts of the machines with StaysOff
-	machineStarts   []int32              // by machine
-	serviceStarts   []int32              // by service
-	dependentStarts []int32              // by service with max_dependent_starts
-	protected       [][]region.ServiceID // by service: its hard dependencies with max_dependent_starts
+	draw            []region.Milliwatts           // by domain, over its subtree, idle watts included
+	freedIdle       []region.Milliwatts           // by domain: the idle_watts of the machines with StaysOff
+	machineStarts   []int32                       // by machine
+	serviceStarts   []int32                       // by service
+	dependentCounts []int32                       // by manifest.DependentLimitID
+	limits          [][]manifest.DependentLimitID // by service: its plan.FindDependentLimits
 
 	maxReplacementWatts region.Milliwatts // the highest start_watts of a service with replace
 }
@@ -28,8 +26,8 @@ func newUsage(compiled *plan.Plan) usage {
 		freedIdle:       make([]region.Milliwatts, len(compiled.Domains)),
 		machineStarts:   make([]int32, len(compiled.Machines)),
 		serviceStarts:   make([]int32, len(compiled.Services)),
-		dependentStarts: make([]int32, len(compiled.Services)),
-		protected:       make([][]region.ServiceID, len(compiled.Services)),
+		dependentCounts: make([]int32, compiled.CountDependentLimits()),
+		limits:          make([][]manifest.DependentLimitID, len(compiled.Services)),
 	}
 	for id := range compiled.Domains {
 		u.draw[id] = compiled.Domains[id].IdleWatts
@@ -38,12 +36,7 @@ func newUsage(compiled *plan.Plan) usage {
 		if service := &compiled.Services[id]; service.Replace != manifest.ReplaceNever {
 			u.maxReplacementWatts = max(u.maxReplacementWatts, service.StartWatts)
 		}
-	}
-	for _, edge := range compiled.Edges {
-		isLimited := !edge.Soft && compiled.Services[edge.To].MaxDependentStarts > 0
-		if isLimited && !slices.Contains(u.protected[edge.From], edge.To) {
-			u.protected[edge.From] = append(u.protected[edge.From], edge.To)
-		}
+		u.limits[id] = compiled.FindDependentLimits(region.ServiceID(id))
 	}
 	return u
 }
@@ -58,16 +51,19 @@ func (u *usage) add(placement plan.Instance, phase region.Phase, status MachineS
 
 // addStarts is the part of add that concerns the start limits.
 func (u *usage) addStarts(placement plan.Instance, phase region.Phase, status MachineStatus, sign int32) {
-	if phase != region.PhaseStarting {
+	if phase == region.PhaseStarting {
+		u.machineStarts[placement.Machine] += sign
+	}
+	if status == StatusAbsent || !phase.DrawsStartWatts() {
 		return
 	}
-	u.machineStarts[placement.Machine] += sign
-	if status == StatusAbsent {
-		return
+	if phase == region.PhaseStarting {
+		u.serviceStarts[placement.Service] += sign
 	}
-	u.serviceStarts[placement.Service] += sign
-	for _, dependency := range u.protected[placement.Service] {
-		u.dependentStarts[dependency] += sign
+	for _, limit := range u.limits[placement.Service] {
+		if limit.IsHeldIn(phase) {
+			u.dependentCounts[limit] += sign
+		}
 	}
 }
 
@@ -117,9 +113,14 @@ func (s *State) GetDraw(domain region.DomainID) region.Milliwatts { return s.usa
 // GetBudget returns the present budget of a domain.
 func (s *State) GetBudget(domain region.DomainID) region.Milliwatts { return s.budgets[domain] }
 
-// CountServiceStarts returns what counts toward the max_starts of a service, and toward its max_dependent_starts.
-func (s *State) CountServiceStarts(service region.ServiceID) (ownCount, dependentCount int) {
-	return int(s.usage.serviceStarts[service]), int(s.usage.dependentStarts[service])
+// CountServiceStarts returns what counts toward the max_starts of a service.
+func (s *State) CountServiceStarts(service region.ServiceID) int {
+	return int(s.usage.serviceStarts[service])
+}
+
+// CountLimitHolders returns what counts toward a limit that is set.
+func (s *State) CountLimitHolders(limit manifest.DependentLimitID) int {
+	return int(s.usage.dependentCounts[limit])
 }
 
 // CountMachineStarts returns the number of starting instances and open preparations on a machine.
@@ -132,9 +133,9 @@ func (s *State) IsMachineSaturated(machine region.MachineID) bool {
 	return isSaturated(s.usage.machineStarts[machine], s.plan.Machines[machine].MaxStarts)
 }
 
-// ListProtectedDependencies returns the services whose max_dependent_starts limits a service.
-func (s *State) ListProtectedDependencies(service region.ServiceID) []region.ServiceID {
-	return s.usage.protected[service]
+// ListDependentLimits is plan.FindDependentLimits without an allocation. The caller must not modify the result.
+func (s *State) ListDependentLimits(service region.ServiceID) []manifest.DependentLimitID {
+	return s.usage.limits[service]
 }
 
 // CheckStartLimits checks one more start of a service against the service-level start limits.
@@ -142,9 +143,9 @@ func (s *State) CheckStartLimits(service region.ServiceID) Rejection {
 	if isSaturated(s.usage.serviceStarts[service], s.plan.Services[service].MaxStarts) {
 		return Rejection{Reason: ReasonServiceLimit, Service: service}
 	}
-	for _, dependency := range s.usage.protected[service] {
-		if isSaturated(s.usage.dependentStarts[dependency], s.plan.Services[dependency].MaxDependentStarts) {
-			return Rejection{Reason: ReasonDependentLimit, Service: dependency}
+	for _, limit := range s.usage.limits[service] {
+		if isSaturated(s.usage.dependentCounts[limit], s.plan.GetDependentLimit(limit)) {
+			return Rejection{Reason: ReasonDependentLimit, Service: limit.Service(), Limit: limit}
 		}
 	}
 	return Rejection{}

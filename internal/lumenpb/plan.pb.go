@@ -938,6 +938,7 @@ type PlanService struct {
 	MaxAttempts         int64                  `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	MaxStarts           int64                  `protobuf:"varint,13,opt,name=max_starts,json=maxStarts,proto3" json:"max_starts,omitempty"`
 	MaxDependentStarts  int64                  `protobuf:"varint,14,opt,name=max_dependent_starts,json=maxDependentStarts,proto3" json:"max_dependent_starts,omitempty"`
+	MaxDependentLoad    int64                  `protobuf:"varint,17,opt,name=max_dependent_load,json=maxDependentLoad,proto3" json:"max_dependent_load,omitempty"`
 	StartTogether       uint32                 `protobuf:"varint,15,opt,name=start_together,json=startTogether,proto3" json:"start_together,omitempty"`
 	Replace             uint32                 `protobuf:"varint,16,opt,name=replace,proto3" json:"replace,omitempty"`
 	UnreadyTimeoutNs    int64                  `protobuf:"varint,80,opt,name=unready_timeout_ns,json=unreadyTimeoutNs,proto3" json:"unready_timeout_ns,omitempty"`
@@ -1076,6 +1077,13 @@ func (x *PlanService) GetMaxStarts() int64 {
 func (x *PlanService) GetMaxDependentStarts() int64 {
 	if x != nil {
 		return x.MaxDependentStarts
+	}
+	return 0
+}
+
+func (x *PlanService) GetMaxDependentLoad() int64 {
+	if x != nil {
+		return x.MaxDependentLoad
 	}
 	return 0
 }
@@ -1453,7 +1461,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
 	"spareSlots\x12.\n" +
 	"\x13first_issue_indexes\x18\n" +
-	" \x03(\x04R\x11firstIssueIndexes\"\x9f\a\n" +
+	" \x03(\x04R\x11firstIssueIndexes\"\xcd\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1470,7 +1478,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\fmax_attempts\x18\f \x01(\x03R\vmaxAttempts\x12\x1d\n" +
 	"\n" +
 	"max_starts\x18\r \x01(\x03R\tmaxStarts\x120\n" +
-	"\x14max_dependent_starts\x18\x0e \x01(\x03R\x12maxDependentStarts\x12%\n" +
+	"\x14max_dependent_starts\x18\x0e \x01(\x03R\x12maxDependentStarts\x12,\n" +
+	"\x12max_dependent_load\x18\x11 \x01(\x03R\x10maxDependentLoad\x12%\n" +
 	"\x0estart_together\x18\x0f \x01(\rR\rstartTogether\x12\x18\n" +
 	"\areplace\x18\x10 \x01(\rR\areplace\x12,\n" +
 	"\x12unready_timeout_ns\x18P \x01(\x03R\x10unreadyTimeoutNs\x12#\n" +

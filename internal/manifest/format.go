@@ -72,6 +72,7 @@ func (m *Manifest) formatService(service *Service) string {
 	fields.addInteger("max_attempts", service.MaxAttempts, defaults.MaxAttempts)
 	fields.addInteger("max_starts", service.MaxStarts, defaults.MaxStarts)
 	fields.addInteger("max_dependent_starts", service.MaxDependentStarts, defaults.MaxDependentStarts)
+	fields.addInteger("max_dependent_load", service.MaxDependentLoad, defaults.MaxDependentLoad)
 	fields.add("command", formatList(service.Launch.Command, input.FormatString))
 	fields.add("stop_command", formatList(service.Launch.StopCommand, input.FormatString))
 	fields.add("prepare", formatPreparation(service))

@@ -115,6 +115,7 @@ type Policy struct {
 	MaxAttempts        int
 	MaxStarts          int
 	MaxDependentStarts int
+	MaxDependentLoad   int `json:",omitzero"`
 	StartTogether      StartTogether
 	Replace            ReplacePolicy
 	Prepare            Preparation `json:",omitzero"`

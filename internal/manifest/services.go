@@ -10,7 +10,7 @@ import (
 
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
-	"start_timeout", "stop_timeout", "unready_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts",
+	"start_timeout", "stop_timeout", "unready_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts", "max_dependent_load",
 	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "prepare", "supervisor", "machines",
 }
 
@@ -102,6 +102,7 @@ func parsePolicy(record input.Record, defaults Policy) Policy {
 		MaxAttempts:        parseLimit(record.Get("max_attempts")),
 		MaxStarts:          parseLimit(record.Get("max_starts")),
 		MaxDependentStarts: parseLimit(record.Get("max_dependent_starts")),
+		MaxDependentLoad:   parseLimit(record.Get("max_dependent_load")),
 		StartTogether:      StartTogether(record.Get("start_together").ParseChoice(startTogetherNames, 0)),
 		Replace:            ReplacePolicy(record.Get("replace").ParseChoice(replacePolicyNames, int(defaults.Replace))),
 	}

@@ -89,6 +89,7 @@ func drawService(t *rapid.T, machineCount int) (service Service) {
 		StopTimeout: inputtest.DrawDuration(t, 0), SoftTimeout: inputtest.DrawDuration(t, 0),
 		MaxAttempts: limitGenerator.Draw(t, "max_attempts"), MaxStarts: limitGenerator.Draw(t, "max_starts"),
 		MaxDependentStarts: limitGenerator.Draw(t, "max_dependent_starts"),
+		MaxDependentLoad:   limitGenerator.Draw(t, "max_dependent_load"),
 		StartTogether:      StartTogether(rapid.IntRange(0, int(TogetherAll)).Draw(t, "start_together")),
 	}
 	return service

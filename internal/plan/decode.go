@@ -216,6 +216,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			MaxAttempts:        int(row.MaxAttempts),
 			MaxStarts:          int(row.MaxStarts),
 			MaxDependentStarts: int(row.MaxDependentStarts),
+			MaxDependentLoad:   int(row.MaxDependentLoad),
 			StartTogether:      manifest.StartTogether(row.StartTogether),
 			Replace:            manifest.ReplacePolicy(row.Replace),
 			Prepare:            decodePreparation(row.Prepare),
@@ -235,7 +236,7 @@ func isServiceInRange(row *lumenpb.PlanService) bool {
 		row.MinReady >= 1 && row.Priority <= maxPriority &&
 		row.StartMilliwatts >= row.RunMilliwatts &&
 		min(row.Priority, row.RunMilliwatts, row.WarmupNs, row.StartEstimateNs, row.StartTimeoutNs, row.StopTimeoutNs,
-			row.SoftTimeoutNs, row.UnreadyTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts,
+			row.SoftTimeoutNs, row.UnreadyTimeoutNs, row.MaxAttempts, row.MaxStarts, row.MaxDependentStarts, row.MaxDependentLoad,
 			row.Prepare.GetEstimateNs(), row.Prepare.GetMilliwatts(), row.Prepare.GetTimeoutNs()) >= 0
 }
 

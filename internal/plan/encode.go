@@ -127,6 +127,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		MaxAttempts:        int64(service.MaxAttempts),
 		MaxStarts:          int64(service.MaxStarts),
 		MaxDependentStarts: int64(service.MaxDependentStarts),
+		MaxDependentLoad:   int64(service.MaxDependentLoad),
 		StartTogether:      uint32(service.StartTogether),
 		Replace:            uint32(service.Replace),
 		Prepare:            encodePreparation(service.Prepare),

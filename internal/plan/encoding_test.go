@@ -24,7 +24,7 @@ const secret = "secret-value"
 func compileSample() *Plan {
 	policy := manifest.Policy{
 		Type: manifest.TypeExternal, MinReady: 2, Priority: 3, StartWatts: 5, RunWatts: 4, Warmup: 6, StartEstimate: 7,
-		StartTimeout: 8, StopTimeout: 9, SoftTimeout: 10, UnreadyTimeout: 15, MaxAttempts: 11, MaxStarts: 12, MaxDependentStarts: 13,
+		StartTimeout: 8, StopTimeout: 9, SoftTimeout: 10, UnreadyTimeout: 15, MaxAttempts: 11, MaxStarts: 12, MaxDependentStarts: 13, MaxDependentLoad: 16,
 		StartTogether: manifest.TogetherQuorum,
 	}
 	instances := []manifest.Instance{{Port: 65535}, {Port: 1}}

@@ -150,8 +150,10 @@ func (p *Plan) GetFormerName(machine region.MachineID) string {
 	return p.identities.formerNames[machine]
 }
 
-// NeedsUIDs reports whether a compiled manifest has an id or a renamed_from.
-func (p *Plan) NeedsUIDs() bool { return len(p.identities.ids)+len(p.identities.formerNames) > 0 }
+// NeedsUIDs reports whether a compiled manifest has an id, a renamed_from or a max_dependent_load, which an earlier build would ignore.
+func (p *Plan) NeedsUIDs() bool {
+	return len(p.identities.ids)+len(p.identities.formerNames) > 0 || slices.ContainsFunc(p.Services, func(service Service) bool { return service.MaxDependentLoad > 0 })
+}
 
 // IsSameHost reports whether two machines have one address, or one is renamed from the other.
 func (p *Plan) IsSameHost(a, b region.MachineID) bool {

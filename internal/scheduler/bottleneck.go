@@ -7,6 +7,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -181,19 +182,22 @@ func findMachineBottleneck(compiled *plan.Plan) bottleneck {
 func findDependencyBottleneck(state *ledger.State) bottleneck {
 	compiled := state.Plan()
 	found := bottleneck{kind: dependencyResource, byService: make([]bool, len(compiled.Services))}
-	drainSeconds, slowest := make([]float64, len(compiled.Services)), region.ServiceID(0)
+	drainSeconds, slowest := make([]float64, compiled.CountDependentLimits()), manifest.DependentLimitID(0)
 	for _, id := range compiled.Order {
 		service := &compiled.Services[id]
-		for _, dependency := range state.ListProtectedDependencies(id) {
-			limit := float64(compiled.Services[dependency].MaxDependentStarts)
-			drainSeconds[dependency] += service.StartEstimate.Seconds() * float64(len(service.Instances)) / limit
-			if drainSeconds[dependency] > found.drainSeconds {
-				slowest, found.drainSeconds, found.startLimit = dependency, drainSeconds[dependency], limit
+		for _, limit := range state.ListDependentLimits(id) {
+			capacity, holdTime := float64(compiled.GetDependentLimit(limit)), service.StartEstimate
+			if limit.IsLoad() {
+				holdTime += service.Warmup
+			}
+			drainSeconds[limit] += holdTime.Seconds() * float64(len(service.Instances)) / capacity
+			if drainSeconds[limit] > found.drainSeconds {
+				slowest, found.drainSeconds, found.startLimit = limit, drainSeconds[limit], capacity
 			}
 		}
 	}
 	for _, id := range compiled.Order {
-		found.byService[id] = slices.Contains(state.ListProtectedDependencies(id), slowest)
+		found.byService[id] = slices.Contains(state.ListDependentLimits(id), slowest)
 	}
 	return found
 }

@@ -114,8 +114,8 @@ func (s *admissionState) isWholeGroup(id region.ServiceID) bool {
 // isAboveServiceLimits reports whether a service can never have startCount instances starting at once.
 func isAboveServiceLimits(state *ledger.State, id region.ServiceID, startCount int) bool {
 	isExceeded := func(limit int) bool { return limit > 0 && limit < startCount }
-	return isExceeded(state.Plan().Services[id].MaxStarts) || slices.ContainsFunc(state.ListProtectedDependencies(id), func(dependency region.ServiceID) bool {
-		return isExceeded(state.Plan().Services[dependency].MaxDependentStarts)
+	return isExceeded(state.Plan().Services[id].MaxStarts) || slices.ContainsFunc(state.ListDependentLimits(id), func(limit manifest.DependentLimitID) bool {
+		return isExceeded(state.Plan().GetDependentLimit(limit))
 	})
 }
 

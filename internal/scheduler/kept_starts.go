@@ -50,7 +50,7 @@ func (s *Scheduler) takesKeptStart(id region.InstanceID) bool {
 
 // hasUntimelyStart includes replacements, and the holds of groups.
 func (s *Scheduler) hasUntimelyStart(now clock.Instant, machine region.MachineID) bool {
-	return s.shares.stuck[len(s.plan.Domains)+len(s.plan.Services)+int(machine)] > 0 || s.failingStartCounts[machine] > 0 ||
+	return s.shares.stuck[getMachineResource(s.plan, machine)] > 0 || s.failingStartCounts[machine] > 0 ||
 		slices.ContainsFunc(s.state.ListHostedReplacements(machine), func(id region.InstanceID) bool {
 			current := s.getCondition(now, id)
 			return current.phase == region.PhaseStarting && !current.isTimely()
@@ -73,7 +73,7 @@ func (s *admissionState) starvesNeighbor(id region.InstanceID) bool {
 		case ledger.ReasonServiceLimit:
 			return s.services[rejection.Service].overdueCount == 0
 		case ledger.ReasonDependentLimit:
-			return s.shares.stuck[len(s.plan.Domains)+int(rejection.Service)] == 0
+			return s.shares.stuck[getLimitResource(s.plan, rejection.Limit)] == 0
 		default:
 			return false
 		}

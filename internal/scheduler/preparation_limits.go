@@ -74,7 +74,7 @@ func (s *Scheduler) countSpareUnits(service region.ServiceID, resource resourceI
 
 // countSpareStarts is countSpareUnits for the max_starts of an instance's machine.
 func (s *Scheduler) countSpareStarts(placement plan.Instance) int64 {
-	resource := resourceID(len(s.plan.Domains)+len(s.plan.Services)) + resourceID(placement.Machine)
+	resource := getMachineResource(s.plan, placement.Machine)
 	return s.countSpareUnits(placement.Service, resource, s.plan.Machines[placement.Machine].MaxStarts, s.state.CountMachineStarts(placement.Machine))
 }
 
@@ -84,13 +84,11 @@ func (s *trackedState) getOwnLimitResource(service region.ServiceID) resourceID 
 }
 
 func (s *Scheduler) canSpareServiceLimits(service region.ServiceID) bool {
-	ownCount, _ := s.state.CountServiceStarts(service)
-	if s.countSpareUnits(service, s.getOwnLimitResource(service), s.plan.Services[service].MaxStarts, ownCount) <= 0 {
+	if s.countSpareUnits(service, s.getOwnLimitResource(service), s.plan.Services[service].MaxStarts, s.state.CountServiceStarts(service)) <= 0 {
 		return false
 	}
-	for _, dependency := range s.state.ListProtectedDependencies(service) {
-		_, dependentCount := s.state.CountServiceStarts(dependency)
-		if s.countSpareUnits(service, resourceID(len(s.plan.Domains))+resourceID(dependency), s.plan.Services[dependency].MaxDependentStarts, dependentCount) <= 0 {
+	for _, limit := range s.state.ListDependentLimits(service) {
+		if s.countSpareUnits(service, getLimitResource(s.plan, limit), s.plan.GetDependentLimit(limit), s.state.CountLimitHolders(limit)) <= 0 {
 			return false
 		}
 	}

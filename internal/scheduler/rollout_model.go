@@ -138,11 +138,14 @@ func (b *modelBuilder) listModelClaims(id region.InstanceID, isCharged bool) (cl
 	serviceID, service := b.plan.Instances[id].Service, b.plan.GetService(id)
 	for needed := range b.shares.listClaims(id, startingCondition) {
 		claim := rollout.Claim{
-			Resource: b.getResource(needed.resource, needed.capacity), Surge: needed.amount, IsPower: needed.kind == domainResource,
+			Resource: b.getResource(needed.resource, needed.capacity), Surge: needed.amount,
 			IsShared: service.StartTogether == manifest.TogetherNone && !b.isSoleUser(serviceID, needed.resource),
 		}
-		if claim.IsPower {
-			claim.Steady = int64(service.GetSteadyWatts())
+		switch needed.kind {
+		case domainResource:
+			claim.Steady, claim.IsHeldInWarmup = int64(service.GetSteadyWatts()), true
+		case dependencyResource:
+			claim.IsHeldInWarmup = manifest.DependentLimitID(needed.resource - getLimitResource(b.plan, 0)).IsLoad()
 		}
 		if isCharged {
 			b.model.Capacities[claim.Resource] += claim.Steady

@@ -16,12 +16,20 @@ type resourceKind uint8
 const (
 	noResource         resourceKind = iota
 	domainResource                  // headroom above the steady draw, in milliwatts
-	dependencyResource              // max_dependent_starts
+	dependencyResource              // max_dependent_starts or max_dependent_load
 	machineResource                 // a machine's max_starts
 )
 
-// resourceID indexes the domains, then the services, then the machines.
+// resourceID indexes the domains, then the limits of dependencies, then the machines.
 type resourceID uint32
+
+func getLimitResource(compiled *plan.Plan, limit manifest.DependentLimitID) resourceID {
+	return resourceID(len(compiled.Domains)) + resourceID(limit)
+}
+
+func getMachineResource(compiled *plan.Plan, machine region.MachineID) resourceID {
+	return resourceID(len(compiled.Domains)+compiled.CountDependentLimits()) + resourceID(machine)
+}
 
 // claim is what one start holds of one resource until it finishes.
 type claim struct {
@@ -47,7 +55,7 @@ type shares struct {
 
 func newShares(state *ledger.State, instances []trackedInstance) *shares {
 	compiled := state.Plan()
-	resourceCount := len(compiled.Domains) + len(compiled.Services) + len(compiled.Machines)
+	resourceCount := len(compiled.Domains) + compiled.CountDependentLimits() + len(compiled.Machines)
 	return &shares{
 		state:     state,
 		plan:      compiled,
@@ -81,16 +89,13 @@ func (s *shares) listClaims(id region.InstanceID, counted condition) iter.Seq[cl
 		if counted.phase != region.PhaseStarting || !counted.isConfirmed {
 			return
 		}
-		offset := resourceID(len(s.plan.Domains))
-		for _, dependency := range s.state.ListProtectedDependencies(placement.Service) {
-			limit := s.plan.Services[dependency].MaxDependentStarts
-			if !yield(claim{dependencyResource, offset + resourceID(dependency), 1, int64(limit)}) {
+		for _, limit := range s.state.ListDependentLimits(placement.Service) {
+			if !yield(claim{dependencyResource, getLimitResource(s.plan, limit), 1, int64(s.plan.GetDependentLimit(limit))}) {
 				return
 			}
 		}
-		offset += resourceID(len(s.plan.Services))
 		if limit := s.plan.Machines[placement.Machine].MaxStarts; limit > 0 {
-			yield(claim{machineResource, offset + resourceID(placement.Machine), 1, int64(limit)})
+			yield(claim{machineResource, getMachineResource(s.plan, placement.Machine), 1, int64(limit)})
 		}
 	}
 }

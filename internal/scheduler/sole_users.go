@@ -15,7 +15,7 @@ const (
 	severalUsers = noUser - 1
 )
 
-// soleUsers finds the budgets and max_dependent_starts of which a service need leave no share, because every other
+// soleUsers finds the budgets and limits of dependencies of which a service need leave no share, because every other
 // service that has yet to start there waits for it by hard edges.
 type soleUsers struct {
 	throttle
@@ -51,7 +51,7 @@ func (s *Scheduler) updateSoleUsers(now clock.Instant) {
 }
 
 func (s *Scheduler) findSoleUsers() []region.ServiceID {
-	users := slices.Repeat([]region.ServiceID{noUser}, len(s.plan.Domains)+len(s.plan.Services))
+	users := slices.Repeat([]region.ServiceID{noUser}, len(s.plan.Domains)+s.plan.CountDependentLimits())
 	dependents, sharedDomainCount := map[region.ServiceID]*bitset.BitSet{}, 0
 	addUser := func(resource int, id region.ServiceID) {
 		switch first := users[resource]; first {
@@ -81,8 +81,8 @@ func (s *Scheduler) findSoleUsers() []region.ServiceID {
 				addUser(int(domain), id)
 			}
 		}
-		for _, dependency := range s.state.ListProtectedDependencies(id) {
-			addUser(len(s.plan.Domains)+int(dependency), id)
+		for _, limit := range s.state.ListDependentLimits(id) {
+			addUser(int(getLimitResource(s.plan, limit)), id)
 		}
 	}
 	return users

@@ -25,12 +25,9 @@ func (c *feasibilityChecker) checkGroup(id region.ServiceID) {
 	if isTooLow(service.MaxStarts) {
 		reportLimit("its max_starts is %d", service.MaxStarts)
 	}
-	reported := map[region.ServiceID]bool{} // a target may have an edge of each scope
-	for _, edgeID := range service.Dependencies {
-		edge := c.compiled.Edges[edgeID]
-		if target := &c.compiled.Services[edge.To]; !edge.Soft && isTooLow(target.MaxDependentStarts) && !reported[edge.To] {
-			reportLimit("max_dependent_starts of %q is %d", target.Name, target.MaxDependentStarts)
-			reported[edge.To] = true
+	for _, limit := range c.compiled.FindDependentLimits(id) {
+		if value := c.compiled.GetDependentLimit(limit); isTooLow(value) {
+			reportLimit("%s of %q is %d", limit.Key(), c.compiled.Services[limit.Service()].Name, value)
 		}
 	}
 	if count, cause := countConcurrentStarts(c.compiled, service); count < groupSize {

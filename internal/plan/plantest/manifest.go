@@ -59,6 +59,7 @@ func DrawManifest(t *rapid.T, allowCycles bool) *manifest.Manifest {
 		service.StartWatts = service.RunWatts + drawWatts("surge", 4)
 		service.MaxStarts = drawInt("max_starts", 0, 4)
 		service.MaxDependentStarts = drawInt("max_dependent_starts", 0, 4)
+		service.MaxDependentLoad = drawInt("max_dependent_load", 0, 4)
 		service.StartTogether = manifest.StartTogether(drawInt("start_together", 0, 2))
 		if allowCycles {
 			service.DependsOn = drawDependencies(4, -1, serviceCount-1)

@@ -146,7 +146,7 @@ func findTightestLimit(layout *topology.Topology, id region.ServiceID) int {
 		limit = own
 	}
 	for _, limiter := range layout.Limiters[id] {
-		limit = min(limit, layout.Services[limiter].MaxDependentStarts)
+		limit = min(limit, layout.GetDependentLimit(limiter))
 	}
 	return limit
 }

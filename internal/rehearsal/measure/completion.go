@@ -197,7 +197,7 @@ func (t *Tracker) findLimitBlocker(id region.ServiceID, addedCount int) blocker 
 		return blocker{blockerServiceLimit, int(id)}
 	}
 	for _, limiter := range t.layout.Limiters[id] {
-		if isLimitFull(t.layout.Services[limiter].MaxDependentStarts, t.services[limiter].hungDependentCount+addedCount) {
+		if isLimitFull(t.layout.GetDependentLimit(limiter), *t.getHungHolderCount(limiter)+addedCount) {
 			return blocker{blockerDependentLimit, int(limiter)}
 		}
 	}
@@ -269,7 +269,8 @@ func (t *Tracker) describeBlocker(found blocker) string {
 	case blockerServiceLimit:
 		return "hung starts hold max_starts of " + t.layout.Services[found.subject].Name
 	case blockerDependentLimit:
-		return "hung starts hold max_dependent_starts of " + t.layout.Services[found.subject].Name
+		limit := manifest.DependentLimitID(found.subject)
+		return "hung starts hold " + limit.Key() + " of " + t.layout.Services[limit.Service()].Name
 	case blockerGroup:
 		return t.describeGroup(region.ServiceID(found.subject))
 	case blockerDarkMachines, blockerShortage:

@@ -88,8 +88,8 @@ func (t *Tracker) describeGroup(id region.ServiceID) string {
 	case blockerServiceLimit:
 		cause = describeLimit("max_starts", service.MaxStarts, service.Name, t.services[id].hungCount)
 	case blockerDependentLimit:
-		limiter := &t.layout.Services[subject]
-		cause = describeLimit("max_dependent_starts", limiter.MaxDependentStarts, limiter.Name, t.services[subject].hungDependentCount)
+		limit := manifest.DependentLimitID(subject)
+		cause = describeLimit(limit.Key(), t.layout.GetDependentLimit(limit), t.layout.Services[limit.Service()].Name, *t.getHungHolderCount(limit))
 	case blockerBudget:
 		cause = fmt.Sprintf("the members need start_watts %s in domain %s, whose steady draw is %s of budget_watts %s",
 			trial.addedDraw[region.DomainID(subject)]+service.StartWatts, t.layout.Domains[subject].Name, t.steadyDraw[subject], t.budgets[subject])

@@ -18,14 +18,15 @@ const (
 )
 
 // pool is a capacity that many services share: the summed headroom of some disjoint domains, or one
-// max_dependent_starts.
+// limit on dependents.
 type pool struct {
 	*idealSchedule
 	exposure   faultExposure
 	capacity   float64
 	hasMachine []bool
-	// isLimited marks, by service, the dependents under a max_dependent_starts. It is nil for power.
+	// isLimited marks, by service, the dependents under limit. It is nil for power.
 	isLimited []bool
+	limit     manifest.DependentLimitID
 }
 
 // demand is what one instance takes of a pool: surge until it is ready and warmup has passed, then steady.
@@ -35,8 +36,13 @@ type demand struct {
 	preparationSurge float64 // the least that the part of the start which can be prepared takes, in either command
 }
 
-// startLimitDemand is the demand under a max_dependent_starts.
-var startLimitDemand = demand{surge: 1, preparationSurge: 1}
+func getLimitDemand(service *manifest.Service, limit manifest.DependentLimitID) demand {
+	unit := demand{surge: 1, preparationSurge: 1}
+	if limit.IsLoad() {
+		unit.warmup = getPowerDemand(service).warmup
+	}
+	return unit
+}
 
 func getPowerDemand(service *manifest.Service) demand {
 	power := demand{surge: float64(service.StartWatts), preparationSurge: float64(min(service.StartWatts, service.Prepare.Watts))}
@@ -70,7 +76,7 @@ func (p *pool) visitLoads(target *goal, visit func(*serviceLoad)) {
 		if p.isLimited != nil && !p.isLimited[id] || target.tails[id] == notRequired && !target.needsInstances {
 			continue
 		}
-		load = serviceLoad{demand: startLimitDemand, members: load.members[:0], tail: max(0, target.tails[id])}
+		load = serviceLoad{demand: getLimitDemand(&p.layout.Services[id], p.limit), members: load.members[:0], tail: max(0, target.tails[id])}
 		if p.isLimited == nil {
 			load.demand = getPowerDemand(&p.layout.Services[id])
 		}
@@ -156,19 +162,19 @@ func (s *idealSchedule) listPools(exposure faultExposure) (pools []*pool) {
 	}
 	binding := sortBindingIDs(limiters, func(int) bool { return true })
 	for _, limiter := range binding[:min(len(binding), maxLimiterPools)] {
-		shared := &pool{idealSchedule: s, exposure: exposure, capacity: limiters[limiter].capacity}
+		shared := &pool{idealSchedule: s, exposure: exposure, capacity: limiters[limiter].capacity, limit: manifest.DependentLimitID(limiter)}
 		for _, isSilenced := range exposure.isSilenced {
 			shared.hasMachine = append(shared.hasMachine, !isSilenced)
 		}
 		for _, own := range s.layout.Limiters {
-			shared.isLimited = append(shared.isLimited, slices.Contains(own, region.ServiceID(limiter)))
+			shared.isLimited = append(shared.isLimited, slices.Contains(own, shared.limit))
 		}
 		pools = append(pools, shared)
 	}
 	return pools
 }
 
-// sumDemands returns the totals by domain, and by service for its max_dependent_starts.
+// sumDemands returns the totals by domain, and by manifest.DependentLimitID.
 func (s *idealSchedule) sumDemands() (domains, limiters []totalDemand) {
 	for id, domain := range s.layout.Domains {
 		domains = append(domains, totalDemand{capacity: float64(domain.Budget - s.layout.IdleDraw[id])})
@@ -178,8 +184,8 @@ func (s *idealSchedule) sumDemands() (domains, limiters []totalDemand) {
 			domains[fault.Domain].capacity = max(domains[fault.Domain].capacity, float64(fault.Budget-s.layout.IdleDraw[fault.Domain]))
 		}
 	}
-	for id := range s.layout.Services {
-		limiters = append(limiters, totalDemand{capacity: float64(s.layout.Services[id].MaxDependentStarts)})
+	for id := range manifest.DependentLimitID(manifest.LimitsPerService * len(s.layout.Services)) {
+		limiters = append(limiters, totalDemand{capacity: float64(s.layout.GetDependentLimit(id))})
 	}
 	for id, service := range s.layout.ServiceOf {
 		if !s.Startable[id] {
@@ -190,7 +196,7 @@ func (s *idealSchedule) sumDemands() (domains, limiters []totalDemand) {
 			domains[domain].addInstance(power, duration)
 		}
 		for _, limiter := range s.layout.Limiters[service] {
-			limiters[limiter].addInstance(startLimitDemand, duration)
+			limiters[limiter].addInstance(getLimitDemand(&s.layout.Services[service], limiter), duration)
 		}
 	}
 	return domains, limiters

@@ -32,6 +32,7 @@ func TestTightBoundsAreCloseToKnownOptima(t *testing.T) {
 		{"raised budget", `{name: a, start_watts: 40, machines: ` + repeatMachine("m2", 30) + `}`, `{at: 0s, action: set_budget, domain: right, budget_watts: 120}`, 300, 0, 0.97},
 		{"machine limit", `{name: a, machines: [m3, m3]}, {name: b, machines: [m3]}`, "", 90, 0, 1},
 		{"service limit", `{name: a, max_starts: 2, machines: ` + repeatMachine("m2", 10) + `}`, "", 150, 0, 1},
+		{"dependent load", `{name: a, machines: [m1], max_dependent_load: 1}, {name: b, warmup: 10s, machines: [m1, m2], depends_on: [a]}, {name: c, warmup: 10s, machines: [m1, m2], depends_on: [a]}`, "", 180, 0, 0.9},
 		{"dependent limit", `{name: a, machines: [m1], max_dependent_starts: 1}, {name: b, machines: [m1, m2], depends_on: [a]}, {name: c, machines: [m1, m2], depends_on: [a]}`, "", 150, 0, 0.97},
 		{"tail", `{name: a, min_ready: 100%, start_watts: 100, machines: ` + repeatMachine("m2", 10) + `}, {name: b, start_estimate: 300s, machines: [m1], depends_on: [a]}`, "", 600, 0, 0.9},
 		{"prepared budget", `{name: a, start_watts: 50, prepare: {}, machines: ` + repeatMachine("m2", 20) + `}`, "", 300, 0, 0.97},
@@ -120,6 +121,7 @@ func drawTinyRegion(t *rapid.T) tinyRegion {
 		service.StartWatts = service.RunWatts + drawWatts("surge", 1, 4)
 		service.Warmup = time.Duration(drawInt("warmup", 0, 2)) * time.Second
 		service.MaxStarts, service.MaxDependentStarts = drawInt("maxStarts", 0, 2), drawInt("maxDependentStarts", 0, 2)
+		service.MaxDependentLoad = drawInt("maxDependentLoad", 0, 2)
 		if target := drawInt("dependency", 0, 2*id); target < id {
 			service.DependsOn = []manifest.Dependency{{Service: region.ServiceID(target)}}
 		}
@@ -192,7 +194,7 @@ func (r tinyRegion) findOptima() (serving, priority0 float64) {
 // evaluateState returns the ready count of each service, the state one second later, and whether state
 // is within all budgets and start limits.
 func (r tinyRegion) evaluateState(state tinyState) (readyCounts [maxTinyInstances]int, successor tinyState, isValid bool) {
-	var machineStarts, serviceStarts, dependentStarts [maxTinyInstances]int
+	var machineStarts, serviceStarts, dependentStarts, dependentLoads [maxTinyInstances]int
 	draws, isValid := slices.Clone(r.layout.IdleDraw), true
 	countStart := func(count *int, limit int) {
 		*count++
@@ -209,6 +211,9 @@ func (r tinyRegion) evaluateState(state tinyState) (readyCounts [maxTinyInstance
 		if sinceReady < service.Warmup {
 			successor[id]++
 			watts = service.StartWatts
+			for _, edge := range service.DependsOn {
+				countStart(&dependentLoads[edge.Service], r.layout.Services[edge.Service].MaxDependentLoad)
+			}
 		}
 		for _, domain := range r.layout.Ancestors[machine] {
 			draws[domain] += watts

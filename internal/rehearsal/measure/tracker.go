@@ -49,10 +49,11 @@ type serviceState struct {
 	pendingCount int // startable instances that are not ready
 	// When an instance last stopped being ready, and when that last took the service below min_ready; else 0.
 	lossTime, outageTime time.Duration
-	// Starts that never end hold these shares of max_starts and max_dependent_starts permanently.
-	hungCount, hungDependentCount int
-	isServing, isCollapsed        bool
-	collapseCount                 int
+	// Starts that never end hold these shares of max_starts and of the limits on dependents permanently.
+	hungCount              int
+	hungHolderCounts       [manifest.LimitsPerService]int
+	isServing, isCollapsed bool
+	collapseCount          int
 }
 
 type machineState struct {
@@ -350,8 +351,12 @@ func (t *Tracker) addHungStart(id region.InstanceID, change int) {
 	t.machines[machine].hungCount += change
 	t.services[service].hungCount += change
 	for _, limiter := range t.layout.Limiters[service] {
-		t.services[limiter].hungDependentCount += change
+		*t.getHungHolderCount(limiter) += change
 	}
+}
+
+func (t *Tracker) getHungHolderCount(limit manifest.DependentLimitID) *int {
+	return &t.services[limit.Service()].hungHolderCounts[limit%manifest.LimitsPerService]
 }
 
 func (t *Tracker) getStart(id region.InstanceID) scenario.Start {

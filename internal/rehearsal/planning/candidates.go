@@ -98,12 +98,19 @@ func newLimitCandidate(compiled *plan.Plan, constraint cause) candidate {
 			},
 		}
 	}
+	id, limit := region.ServiceID(constraint.subject), manifest.DependentLimitID(constraint.subject)
+	if constraint.kind == causeDependentLimit {
+		id = limit.Service()
+	}
 	return candidate{
-		Change: Change{Kind: "start_limit", Targets: []string{compiled.Services[constraint.subject].Name}, Description: "double " + describeConstraint(compiled, constraint)},
+		Change: Change{Kind: "start_limit", Targets: []string{compiled.Services[id].Name}, Description: "double " + describeConstraint(compiled, constraint)},
 		applyTo: func(declared *manifest.Manifest, _ *scenario.Scenario) {
-			if service := &declared.Services[constraint.subject]; constraint.kind == causeServiceLimit {
+			switch service := &declared.Services[id]; {
+			case constraint.kind == causeServiceLimit:
 				service.MaxStarts *= 2
-			} else {
+			case limit.IsLoad():
+				service.MaxDependentLoad *= 2
+			default:
 				service.MaxDependentStarts *= 2
 			}
 		},

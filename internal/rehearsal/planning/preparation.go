@@ -72,5 +72,5 @@ func (r *capacityReplay) applyPreparation(entry logEntry) {
 	for _, domain := range r.plan.GetDomainPath(placement.Machine) {
 		r.surgeDraw[domain] += region.Milliwatts(sign) * r.plan.Services[placement.Service].Prepare.Watts
 	}
-	r.addStart(placement, sign)
+	r.addToLimits(placement, region.PhaseStarting, sign)
 }

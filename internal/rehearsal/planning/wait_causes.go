@@ -29,7 +29,7 @@ type capacityReplay struct {
 	wasBinding                     []bool
 
 	machineStarts, serviceStarts, dependentStarts []int
-	limiters                                      [][]region.ServiceID // hard dependencies with max_dependent_starts
+	limiters                                      [][]manifest.DependentLimitID // by service
 	isOpen                                        []bool
 	gateTimes, bootTimes                          []time.Duration
 }
@@ -132,17 +132,15 @@ func newCapacityReplay(log *eventLog) *capacityReplay {
 		log: log, plan: log.plan,
 		surgeDraw: make([]region.Milliwatts, domainCount), wasBinding: make([]bool, domainCount),
 		machineStarts: make([]int, machineCount), bootTimes: make([]time.Duration, machineCount),
-		serviceStarts: make([]int, serviceCount), dependentStarts: make([]int, serviceCount),
-		limiters: make([][]region.ServiceID, serviceCount), isOpen: make([]bool, serviceCount), gateTimes: make([]time.Duration, serviceCount),
+		serviceStarts: make([]int, serviceCount), dependentStarts: make([]int, log.plan.CountDependentLimits()),
+		limiters: make([][]manifest.DependentLimitID, serviceCount), isOpen: make([]bool, serviceCount), gateTimes: make([]time.Duration, serviceCount),
 	}
 	r.phases.Extend(len(log.plan.Instances))
 	for _, domain := range r.plan.Domains {
 		r.budgets, r.steadyDraw = append(r.budgets, domain.Budget), append(r.steadyDraw, domain.IdleWatts)
 	}
-	for _, edge := range r.plan.Edges {
-		if !edge.Soft && r.plan.Services[edge.To].MaxDependentStarts > 0 && !slices.Contains(r.limiters[edge.From], edge.To) {
-			r.limiters[edge.From] = append(r.limiters[edge.From], edge.To)
-		}
+	for id := range r.limiters {
+		r.limiters[id] = r.plan.FindDependentLimits(region.ServiceID(id))
 	}
 	for id := range machineCount {
 		r.applyEntry(logEntry{kind: history.MachinePowerOff, subject: uint32(id)})
@@ -203,16 +201,18 @@ func (r *capacityReplay) addUsage(placement plan.Instance, phase region.Phase, s
 			r.steadyDraw[domain] += region.Milliwatts(sign) * service.RunWatts
 		}
 	}
-	if phase == region.PhaseStarting {
-		r.addStart(placement, sign)
-	}
+	r.addToLimits(placement, phase, sign)
 }
 
-func (r *capacityReplay) addStart(placement plan.Instance, sign int) {
-	r.machineStarts[placement.Machine] += sign
-	r.serviceStarts[placement.Service] += sign
+func (r *capacityReplay) addToLimits(placement plan.Instance, phase region.Phase, sign int) {
+	if phase == region.PhaseStarting {
+		r.machineStarts[placement.Machine] += sign
+		r.serviceStarts[placement.Service] += sign
+	}
 	for _, limiter := range r.limiters[placement.Service] {
-		r.dependentStarts[limiter] += sign
+		if limiter.IsHeldIn(phase) {
+			r.dependentStarts[limiter] += sign
+		}
 	}
 }
 
@@ -254,7 +254,7 @@ func (r *capacityReplay) findConstraint(instance region.InstanceID) (fullest cau
 	compareLimit(cause{causeMachineLimit, uint32(placement.Machine)}, r.machineStarts[placement.Machine], r.plan.Machines[placement.Machine].MaxStarts)
 	compareLimit(cause{causeServiceLimit, uint32(placement.Service)}, r.serviceStarts[placement.Service], service.MaxStarts)
 	for _, limiter := range r.limiters[placement.Service] {
-		compareLimit(cause{causeDependentLimit, uint32(limiter)}, r.dependentStarts[limiter], r.plan.Services[limiter].MaxDependentStarts)
+		compareLimit(cause{causeDependentLimit, uint32(limiter)}, r.dependentStarts[limiter], r.plan.GetDependentLimit(limiter))
 	}
 	return fullest
 }
@@ -281,6 +281,6 @@ func describeConstraint(compiled *plan.Plan, constraint cause) string {
 	case causeServiceLimit:
 		return "max_starts of " + compiled.Services[constraint.subject].Name
 	default:
-		return "max_dependent_starts of " + compiled.Services[constraint.subject].Name
+		return compiled.FormatDependentLimit(manifest.DependentLimitID(constraint.subject))
 	}
 }

@@ -70,9 +70,9 @@ func (c *Checker) addVersionDraw(granting *topology.Topology, id region.Instance
 }
 
 func (c *Checker) endSurge(id region.InstanceID) {
-	if instance := &c.instances[id]; instance.surging {
+	if c.instances[id].surging {
 		service := c.getPolicy(id)
-		instance.surging = false
+		c.setSurging(id, false)
 		c.addDraw(id, service.RunWatts-service.StartWatts)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 func (c *Checker) setStarting(id region.InstanceID, starting bool) {
@@ -12,15 +13,36 @@ func (c *Checker) setStarting(id region.InstanceID, starting bool) {
 		return
 	}
 	change := -1
+	c.addToLimiters(id, -1)
 	c.instances[id].starting = starting
+	c.addToLimiters(id, +1)
 	if starting {
 		change = 1
 	}
-	service := c.layout.ServiceOf[id]
 	c.machines[c.layout.MachineOf[id]].startingCount += change
-	c.services[service].startingCount += change
-	for _, limiter := range c.layout.Limiters[service] {
-		c.services[limiter].dependentStartingCount += change
+	c.services[c.layout.ServiceOf[id]].startingCount += change
+}
+
+func (c *Checker) setSurging(id region.InstanceID, surging bool) {
+	c.addToLimiters(id, -1)
+	c.instances[id].surging = surging
+	c.addToLimiters(id, +1)
+}
+
+func (i *instanceState) holdsLimit(limit manifest.DependentLimitID) bool {
+	return i.starting || i.surging && limit.IsLoad()
+}
+
+func (c *Checker) getHolderCount(limit manifest.DependentLimitID) *int {
+	return &c.services[limit.Service()].holderCounts[limit%manifest.LimitsPerService]
+}
+
+// addToLimiters counts (change 1) or discounts (change -1) an instance in the limits of its dependencies.
+func (c *Checker) addToLimiters(id region.InstanceID, change int) {
+	for _, limit := range c.layout.Limiters[c.layout.ServiceOf[id]] {
+		if c.instances[id].holdsLimit(limit) {
+			*c.getHolderCount(limit) += change
+		}
 	}
 }
 
@@ -32,34 +54,35 @@ func (c *Checker) checkStartLimits(id region.InstanceID) {
 		c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, "max_starts", machine.MaxStarts, "machine "+machine.Name)
 	}
 	if count := c.services[serviceID].startingCount; service.MaxStarts > 0 && count > service.MaxStarts {
-		count -= c.countReleasedStarts(func(other region.ServiceID) bool { return other == serviceID })
+		count -= c.countReleasedStarts(func(other region.InstanceID) bool {
+			return c.instances[other].starting && c.layout.ServiceOf[other] == serviceID
+		})
 		if count > service.MaxStarts {
 			c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, "max_starts", service.MaxStarts, "service "+service.Name)
 		}
 	}
-	for _, limiterID := range c.layout.Limiters[serviceID] {
-		limiter, count := &c.layout.Services[limiterID], c.services[limiterID].dependentStartingCount
-		if count <= limiter.MaxDependentStarts {
+	for _, limit := range c.layout.Limiters[serviceID] {
+		value, count := c.layout.GetDependentLimit(limit), *c.getHolderCount(limit)
+		if count <= value {
 			continue
 		}
-		count -= c.countReleasedStarts(func(other region.ServiceID) bool { return slices.Contains(c.layout.Limiters[other], limiterID) })
-		if count > limiter.MaxDependentStarts {
-			c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, "max_dependent_starts", limiter.MaxDependentStarts, "service "+limiter.Name)
+		count -= c.countReleasedStarts(func(other region.InstanceID) bool {
+			return c.instances[other].holdsLimit(limit) && slices.Contains(c.layout.Limiters[c.layout.ServiceOf[other]], limit)
+		})
+		if count > value {
+			c.reportViolation(ruleStartLimit, format, c.layout.FormatInstance(id), count, limit.Key(), value, "service "+c.layout.Services[limit.Service()].Name)
 		}
 	}
 }
 
-// countReleasedStarts counts the starts of the limited services that a long suspension may have taken
+// countReleasedStarts counts the holders of a limit that a long suspension may have taken
 // out of the count. They stay out after the machine returns: others were granted in their absence.
-func (c *Checker) countReleasedStarts(isLimited func(region.ServiceID) bool) int {
+func (c *Checker) countReleasedStarts(isHolder func(region.InstanceID) bool) int {
 	count := 0
 	for _, machine := range c.silentMachines {
-		if c.machines[machine].startingCount == 0 {
-			continue
-		}
 		end := c.findLongSuspensionEnd(&c.machines[machine])
 		for _, id := range c.layout.Hosted[machine] {
-			if instance := &c.instances[id]; instance.starting && instance.earliestGrant <= end && isLimited(c.layout.ServiceOf[id]) {
+			if c.instances[id].earliestGrant <= end && isHolder(id) {
 				count++
 			}
 		}

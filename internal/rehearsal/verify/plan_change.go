@@ -81,7 +81,7 @@ func (c *Checker) recountInstances() {
 	c.draws, c.groupChecks = append(c.draws, draws), nil
 	for id := range c.services {
 		service := &c.services[id]
-		service.readyCount, service.dependentStartingCount, service.hasGroupCheck, service.readyBegin = 0, 0, false, c.now
+		service.readyCount, service.holderCounts, service.hasGroupCheck, service.readyBegin = 0, [manifest.LimitsPerService]int{}, false, c.now
 		if service.everReadyCount >= c.layout.Services[id].MinReady {
 			service.firstReady = min(service.firstReady, c.now)
 		}
@@ -96,6 +96,7 @@ func (c *Checker) recountInstances() {
 			service.firstBoot = min(service.firstBoot, c.now)
 		}
 		c.recountPreparation(id, draws)
+		c.addToLimiters(id, +1)
 		if !instance.live {
 			continue
 		}
@@ -104,11 +105,6 @@ func (c *Checker) recountInstances() {
 			watts = c.getPolicy(id).StartWatts
 		}
 		c.layout.AddDraw(draws, c.getVersion(id).Machines[c.layout.MachineOf[id]].Domain, watts)
-		for _, limiter := range c.layout.Limiters[serviceID] {
-			if instance.starting {
-				c.services[limiter].dependentStartingCount++
-			}
-		}
 	}
 }
 

@@ -82,16 +82,11 @@ func (c *Checker) checkPreparationEnded(id region.InstanceID) {
 	c.instances[id].preparation.isBarred = true
 }
 
-// recountPreparation adds a live preparation to the counts of a new plan version, and to its draws.
+// recountPreparation adds a live preparation to the draws of a new plan version.
 func (c *Checker) recountPreparation(id region.InstanceID, draws []region.Milliwatts) {
 	if !c.instances[id].preparation.isLive {
 		return
 	}
 	version, service := c.layout.FindGrantVersion(c.instances[id].preparation.planGeneration), c.layout.ServiceOf[id]
 	c.layout.AddDraw(draws, version.Machines[c.layout.MachineOf[id]].Domain, version.Services[service].Prepare.Watts)
-	for _, limiter := range c.layout.Limiters[service] {
-		if c.instances[id].starting {
-			c.services[limiter].dependentStartingCount++
-		}
-	}
 }

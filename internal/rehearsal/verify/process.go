@@ -38,14 +38,15 @@ type serviceState struct {
 	minReadyPeriods []minReadyPeriod
 
 	readyCount, everReadyCount, failedCount int
-	startingCount, dependentStartingCount   int
-	firstBoot                               clock.Instant // of any of its machines
-	firstReady                              clock.Instant // when everReadyCount reached min_ready
-	readyBegin, readyEnd                    clock.Instant // when readyCount last reached and left min_ready
-	lastLoss                                clock.Instant // the latest readyEnd of its instances
-	softTimerReset                          clock.Instant // no soft_timeout of it began earlier
-	softDeadlineBound                       clock.Instant // the earliest end of soft_timeout under an earlier plan version
-	softClockBegin                          clock.Instant // no dependent waited for it earlier, as of the last boundSoftClocks
+	startingCount                           int
+	holderCounts                            [manifest.LimitsPerService]int // of its limits on dependents
+	firstBoot                               clock.Instant                  // of any of its machines
+	firstReady                              clock.Instant                  // when everReadyCount reached min_ready
+	readyBegin, readyEnd                    clock.Instant                  // when readyCount last reached and left min_ready
+	lastLoss                                clock.Instant                  // the latest readyEnd of its instances
+	softTimerReset                          clock.Instant                  // no soft_timeout of it began earlier
+	softDeadlineBound                       clock.Instant                  // the earliest end of soft_timeout under an earlier plan version
+	softClockBegin                          clock.Instant                  // no dependent waited for it earlier, as of the last boundSoftClocks
 	hasGroupCheck                           bool
 }
 
@@ -112,7 +113,8 @@ func (c *Checker) startProcess(id region.InstanceID, event *history.Event) {
 	}
 	c.withdrawReadiness(id, 0)
 	instance.generation, instance.highestGeneration = event.Generation, max(event.Generation, instance.highestGeneration)
-	instance.live, instance.surging, instance.startTime, machine.known = true, true, c.now, true
+	instance.live, instance.startTime, machine.known = true, c.now, true
+	c.setSurging(id, true)
 	instance.planGeneration = c.layout.FindProcessVersion(event).FirstGeneration
 	c.addDraw(id, c.getPolicy(id).StartWatts)
 	c.setStarting(id, true)

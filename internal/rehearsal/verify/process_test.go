@@ -143,6 +143,19 @@ func TestBudgets(t *testing.T) {
 }
 
 // P2.
+func TestDependentLoad(t *testing.T) {
+	const services = `{name: db, machines: [m1], max_dependent_load: 1}, {name: api, machines: [m1, m2], depends_on: [db], warmup: 1m},
+		{name: report, machines: [m2], depends_on: [{service: db, kind: soft}]}`
+	runRuleCases(t, processHeader, services, "1 start+ready db/0; 2 start+ready api/0", []ruleCase{
+		{"during a warmup", "3 start api/1", "start_limit"},
+		{"by a soft edge", "3 start report/0", "start_limit"},
+		{"after the warmup", "62 warm api/0; 62 start api/1", ""},
+		{"after an exit", "3 exit api/0; 3 start api/1", ""},
+		{"after a long suspension", "3 agent_fault m1 isolate; 37 start report/0", ""},
+	})
+}
+
+// P2.
 func TestStartLimits(t *testing.T) {
 	const services = `{name: registry, machines: [m1], max_dependent_starts: 1}, {name: a, machines: [m1], depends_on: [registry]},
 		{name: b, machines: [m2], depends_on: [registry]}, {name: serial, machines: [m1, m2], max_starts: 1}, {name: local, machines: [m3, m3]}`

@@ -52,9 +52,9 @@ const (
 // Claim is what one unit needs of a resource.
 type Claim struct {
 	Resource int
-	// Surge is returned once the unit is ready, or with IsPower once it is warm. Steady is never returned.
-	Surge, Steady int64
-	IsPower       bool
+	// Surge is returned once the unit is ready, or with IsHeldInWarmup once it is warm. Steady is never returned.
+	Surge, Steady  int64
+	IsHeldInWarmup bool
 	// IsShared says that a service with no ready instance gets only its share of the resource.
 	IsShared bool
 }

@@ -148,7 +148,7 @@ func (r *runner) handleEvent(due event) {
 		return
 	}
 	for index, claim := range job.Claims {
-		if claim.IsPower == (due.kind == warmEvent) {
+		if claim.IsHeldInWarmup == (due.kind == warmEvent) {
 			r.resources[claim.Resource].surge -= claim.Surge * int64(due.count)
 		}
 		if due.isUnproven {
@@ -308,7 +308,7 @@ func (r *runner) startUnits(index, count int, duration time.Duration) {
 // chargeUnits charges what the units hold until the event end.
 func (r *runner) chargeUnits(end event) {
 	for position, claim := range r.Jobs[end.job].Claims {
-		if resource := &r.resources[claim.Resource]; claim.IsPower || end.kind == readyEvent {
+		if resource := &r.resources[claim.Resource]; claim.IsHeldInWarmup || end.kind == readyEvent {
 			resource.surge += claim.Surge * int64(end.count)
 			resource.headroom -= claim.Steady * int64(end.count)
 		}

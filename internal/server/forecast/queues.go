@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 	"lumen.example/lumen.git/internal/scheduler"
 )
@@ -61,7 +62,7 @@ type queues struct {
 	plan         *plan.Plan
 	domains      []domainLoad // without their subdomains
 	machines     []machineLoad
-	dependencies []load // by service with max_dependent_starts
+	dependencies []load // by manifest.DependentLimitID
 	// startableCount counts the instances that are ready or will be.
 	startableCount int
 }
@@ -70,7 +71,7 @@ func newQueues(state *ledger.State) *queues {
 	compiled := state.Plan()
 	q := &queues{
 		state: state, plan: compiled, domains: make([]domainLoad, len(compiled.Domains)),
-		machines: make([]machineLoad, len(compiled.Machines)), dependencies: make([]load, len(compiled.Services)),
+		machines: make([]machineLoad, len(compiled.Machines)), dependencies: make([]load, compiled.CountDependentLimits()),
 	}
 	for id := range q.machines {
 		q.machines[id].domain = compiled.GetDomain(region.MachineID(id))
@@ -99,11 +100,11 @@ type start struct {
 	seconds, warmupSeconds float64
 	surge, steady          region.Milliwatts
 	yieldClass             int
-	limiters               []region.ServiceID
+	limits                 []manifest.DependentLimitID
 }
 
 func (q *queues) newStart(id region.ServiceID, seconds float64) start {
-	s := start{seconds: seconds, warmupSeconds: q.plan.Services[id].Warmup.Seconds(), limiters: q.state.ListProtectedDependencies(id)}
+	s := start{seconds: seconds, warmupSeconds: q.plan.Services[id].Warmup.Seconds(), limits: q.state.ListDependentLimits(id)}
 	s.surge, s.steady = scheduler.SplitStartWatts(&q.plan.Services[id])
 	yield := float64(s.surge) * (seconds + s.warmupSeconds) / float64(s.steady+1)
 	s.yieldClass = min(int(classesPerOctave*math.Log2(1+yield)), yieldClassCount-1)
@@ -130,8 +131,11 @@ func (q *queues) addPending(s *start, machine region.MachineID, age float64) {
 	q.domains[q.machines[machine].domain].classes[s.yieldClass].add(s.getPowerLoad(seconds))
 	q.machines[machine].seconds += seconds
 	q.machines[machine].count++
-	for _, limiter := range s.limiters {
-		q.dependencies[limiter].add(load{count: 1, work: seconds})
+	for _, limit := range s.limits {
+		q.dependencies[limit].add(load{count: 1, work: seconds})
+		if limit.IsLoad() {
+			q.dependencies[limit].work += s.warmupSeconds
+		}
 	}
 }
 
@@ -170,9 +174,8 @@ func (q *queues) findDrainSeconds(limitSpareCount, budgetSpareCount float64) (se
 	}
 	compareWith(segments, limitSpareCount, "the machines' max_starts")
 	for id, waiting := range q.dependencies {
-		if service := &q.plan.Services[id]; waiting.count > 0 {
-			compareWith([]segment{{0, waiting.work / float64(service.MaxDependentStarts), waiting.count}}, limitSpareCount,
-				"max_dependent_starts of "+service.Name)
+		if limit := manifest.DependentLimitID(id); waiting.count > 0 {
+			compareWith([]segment{{0, waiting.work / float64(q.plan.GetDependentLimit(limit)), waiting.count}}, limitSpareCount, q.plan.FormatDependentLimit(limit))
 		}
 	}
 	return seconds, bottleneck

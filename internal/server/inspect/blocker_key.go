@@ -29,6 +29,7 @@ const (
 	machineLimit                    // machine
 	serviceLimit                    // service
 	dependentLimit                  // service
+	dependentLoad                   // service
 	reservation                     // domain
 	budget                          // domain
 	softDependency                  // service: the dependent
@@ -193,7 +194,11 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 	case ledger.ReasonServiceLimit:
 		return blockerKey{serviceLimit, d.hasStopped(&d.byService[rejection.Service]), uint32(rejection.Service)}
 	case ledger.ReasonDependentLimit:
-		return blockerKey{dependentLimit, d.hasStopped(&d.byDependency[rejection.Service]), uint32(rejection.Service)}
+		found := blockerKey{dependentLimit, d.hasStopped(&d.byDependency[rejection.Limit]), uint32(rejection.Service)}
+		if rejection.Limit.IsLoad() {
+			found.kind = dependentLoad
+		}
+		return found
 	case ledger.ReasonBudget:
 		return d.findPowerBlocker(rejection.Domain, d.plan.GetService(id).StartWatts)
 	}
@@ -244,9 +249,9 @@ func (d *Diagnosis) findCrowdedCapacity(id region.InstanceID) ledger.Rejection {
 			return ledger.Rejection{Reason: ledger.ReasonBudget, Domain: domain}
 		}
 	}
-	for _, dependency := range d.state.ListProtectedDependencies(placement.Service) {
-		if isCrowded(int64(d.byDependency[dependency].Starting), 1, int64(d.plan.Services[dependency].MaxDependentStarts)) {
-			return ledger.Rejection{Reason: ledger.ReasonDependentLimit, Service: dependency}
+	for _, limit := range d.state.ListDependentLimits(placement.Service) {
+		if isCrowded(int64(d.byDependency[limit].Starting), 1, int64(d.plan.GetDependentLimit(limit))) {
+			return ledger.Rejection{Reason: ledger.ReasonDependentLimit, Service: limit.Service(), Limit: limit}
 		}
 	}
 	if d.machines[placement.Machine].isCrowded {

@@ -31,6 +31,7 @@ var causeRules = [blockerKindCount]causeRule{
 	machineLimit:        {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
 	serviceLimit:        {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
 	dependentLimit:      {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	dependentLoad:       {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
 	reservation:         {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
 	budget:              {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
 	softDependency:      {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
@@ -110,16 +111,20 @@ func (d *Diagnosis) describeStarting(found *blocker, name string) (string, []cli
 
 func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client.Remedy) {
 	var sum *tally
-	var summary string
+	var summary, warmups string
 	switch found.kind {
 	case machineLimit:
 		sum, summary = d.countHosted(region.MachineID(found.subject)), formatText("max_starts %d of machine %s", d.plan.Machines[found.subject].MaxStarts, name)
 	case serviceLimit:
 		sum, summary = &d.byService[found.subject], formatText("max_starts %d of %s", d.plan.Services[found.subject].MaxStarts, name)
 	default:
-		sum, summary = &d.byDependency[found.subject], formatText("max_dependent_starts %d of %s", d.plan.Services[found.subject].MaxDependentStarts, name)
+		limit := manifest.NewDependentLimitID(region.ServiceID(found.subject), found.kind == dependentLoad)
+		sum, summary = &d.byDependency[limit], formatText("%s %d of %s", limit.Key(), d.plan.GetDependentLimit(limit), name)
+		if count := d.state.CountLimitHolders(limit) - sum.Starting - sum.Preparing; limit.IsLoad() && count > 0 {
+			warmups = " and " + terminal.FormatQuantity(count, "warmup")
+		}
 	}
-	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start") + formatPart(sum.Preparing, "being prepared")
+	summary += " is held by " + terminal.FormatQuantity(sum.Starting, "start") + warmups + formatPart(sum.Preparing, "being prepared")
 	if !found.isOverdue {
 		return summary, nil
 	}

@@ -101,6 +101,10 @@ func TestExplainFindsRootCause(t *testing.T) {
 			situation{services: stack + "\n- {name: db, max_dependent_starts: 1, machines: [m1]}\n- {name: hung, priority: 0, depends_on: [db], machines: [m2]}", durations: "hung,0,never,0"},
 			5 * time.Minute, client.StateStalled, []string{"STALL: max_dependent_starts 1 of db", "held by hung/0"},
 		},
+		"load limit of a hung start": {
+			situation{services: stack + "\n- {name: db, max_dependent_load: 1, machines: [m1]}\n- {name: hung, priority: 0, depends_on: [db], machines: [m2]}", durations: "hung,0,never,0"},
+			5 * time.Minute, client.StateStalled, []string{"STALL: max_dependent_load 1 of db", "held by hung/0"},
+		},
 		"reservation for a dark machine": {
 			situation{services: stack + "\n- {name: db, run_watts: 20, machines: [m3]}\n- {name: large, start_watts: 90, machines: [m4, m1]}", boot: "m4,never"},
 			5 * time.Minute, client.StateStalled, []string{"STALL: the scheduler reserves", "silent machines", "lumen budget set pd-2 110"},

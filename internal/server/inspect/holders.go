@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/base/parallel"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan/target"
 )
 
@@ -52,9 +53,10 @@ func (d *Diagnosis) listHolders(found blockerKey) []client.Holder {
 		return d.sumHoldings(target.Target{Kind: target.Machine, ID: found.subject}, isStarting)
 	case serviceLimit:
 		return d.sumHoldings(target.Target{Kind: target.Service, ID: found.subject}, isStarting)
-	case dependentLimit:
+	case dependentLimit, dependentLoad:
+		limit := manifest.NewDependentLimitID(region.ServiceID(found.subject), found.kind == dependentLoad)
 		return d.sumHoldings(target.Target{}, func(id region.InstanceID) bool {
-			return isStarting(id) && slices.Contains(d.state.ListProtectedDependencies(d.state.GetPlacement(id).Service), region.ServiceID(found.subject))
+			return (isStarting(id) || limit.IsHeldIn(d.state.GetInstance(id).Phase)) && slices.Contains(d.state.ListDependentLimits(d.state.GetPlacement(id).Service), limit)
 		})
 	default:
 		return nil

@@ -80,7 +80,7 @@ type regionSummary struct {
 	region              tally
 	byDomain, byService []tally
 	byMachine           []machineLoad
-	// byDependency sums the dependents of each service with max_dependent_starts.
+	// byDependency sums the dependents by manifest.DependentLimitID.
 	byDependency []tally
 	// bootSeconds is the estimate of a boot.
 	bootSeconds        float64
@@ -90,7 +90,7 @@ type regionSummary struct {
 func (d *Diagnosis) summarizeRegion() {
 	compiled := d.plan
 	d.region, d.byDomain = newTallies(1)[0], newTallies(len(compiled.Domains))
-	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(len(compiled.Services))
+	d.byService, d.byDependency = newTallies(len(compiled.Services)), newTallies(compiled.CountDependentLimits())
 	shards := parallel.Map(d.shards, d.countShard)
 	counts := shards[0]
 	for _, other := range shards[1:] {
@@ -111,8 +111,8 @@ func (d *Diagnosis) summarizeRegion() {
 		}
 	}
 	for _, id := range compiled.Order {
-		for _, dependency := range d.state.ListProtectedDependencies(id) {
-			d.byDependency[dependency].add(&d.byService[id])
+		for _, limit := range d.state.ListDependentLimits(id) {
+			d.byDependency[limit].add(&d.byService[id])
 		}
 	}
 }

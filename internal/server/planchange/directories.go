@@ -22,7 +22,7 @@ func (b *builder) choosePlanFormat(request *client.PlanChange) error {
 	}
 	isRequired := b.declared != nil && b.declared.Plan.NeedsUIDs() || request.Move != nil && (request.Move.Directory != "" || request.Move.NewData)
 	if err := b.CheckUIDSupport(isRequired); err != nil && isRequired {
-		return Refuse("id, renamed_from, --directory and --new-data need plan format %d, but %v; %s", plan.FormatVersion, err, plan.LegacyFormatAdvice)
+		return Refuse("id, renamed_from, max_dependent_load, --directory and --new-data need plan format %d, but %v; %s", plan.FormatVersion, err, plan.LegacyFormatAdvice)
 	} else if err != nil {
 		b.successor.KeepLegacyFormat()
 	}

@@ -13,11 +13,11 @@ import (
 // Graph holds the edges that every correct plan honors. All slices but Order are indexed by service.
 type Graph struct {
 	Refused  []bool
-	Excluded []bool                  // refused or blocked
-	Hard     [][]manifest.Dependency // without edges to the orchestrator
-	Soft     [][]manifest.Dependency // those on no cycle, between services that are not excluded
-	Limiters [][]region.ServiceID    // the distinct hard dependencies that set max_dependent_starts
-	Order    []region.ServiceID      // the services that are not excluded, dependencies first
+	Excluded []bool                        // refused or blocked
+	Hard     [][]manifest.Dependency       // without edges to the orchestrator
+	Soft     [][]manifest.Dependency       // those on no cycle, between services that are not excluded
+	Limiters [][]manifest.DependentLimitID // the distinct limits of the dependencies in Hard and Soft that its starts count toward
+	Order    []region.ServiceID            // the services that are not excluded, dependencies first
 }
 
 type adjacency [][]region.ServiceID
@@ -26,7 +26,7 @@ func newGraph(declared *manifest.Manifest) Graph {
 	count := len(declared.Services)
 	g := Graph{
 		Hard: make([][]manifest.Dependency, count), Soft: make([][]manifest.Dependency, count),
-		Limiters: make([][]region.ServiceID, count), Refused: make([]bool, count),
+		Limiters: make([][]manifest.DependentLimitID, count), Refused: make([]bool, count),
 	}
 	dependencies, dependents := make(adjacency, count), make(adjacency, count)
 	needsOrchestrator := make([]bool, count)
@@ -40,9 +40,6 @@ func newGraph(declared *manifest.Manifest) Graph {
 				g.Hard[id] = append(g.Hard[id], edge)
 				dependencies[id] = append(dependencies[id], edge.Service)
 				dependents[edge.Service] = append(dependents[edge.Service], id)
-				if declared.Services[edge.Service].MaxDependentStarts > 0 && !slices.Contains(g.Limiters[id], edge.Service) {
-					g.Limiters[id] = append(g.Limiters[id], edge.Service)
-				}
 			}
 		}
 	}
@@ -59,8 +56,31 @@ func newGraph(declared *manifest.Manifest) Graph {
 	}
 	g.Excluded = dependents.markReachable(g.Refused)
 	g.selectSoftEdges(declared)
+	g.selectLimiters(declared)
 	g.sortServices()
 	return g
+}
+
+func (g *Graph) selectLimiters(declared *manifest.Manifest) {
+	for id := range g.Limiters {
+		addLimit := func(edge manifest.Dependency, isLoad bool) {
+			if limit := manifest.NewDependentLimitID(edge.Service, isLoad); declared.Services[edge.Service].GetDependentLimit(limit) > 0 && !slices.Contains(g.Limiters[id], limit) {
+				g.Limiters[id] = append(g.Limiters[id], limit)
+			}
+		}
+		for _, edge := range g.Hard[id] {
+			addLimit(edge, false)
+			addLimit(edge, true)
+		}
+		for _, edge := range g.Soft[id] {
+			addLimit(edge, true)
+		}
+	}
+}
+
+// GetDependentLimit returns the value of a limit, or 0 if there is none.
+func (t *Topology) GetDependentLimit(id manifest.DependentLimitID) int {
+	return t.Services[id.Service()].GetDependentLimit(id)
 }
 
 func (g *Graph) selectSoftEdges(declared *manifest.Manifest) {
