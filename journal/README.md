@@ -72,6 +72,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Discovery subsets and negative answers](discovery-answers.md)
 - [From a ready dependency to a launch](launch-latency.md)
 - [The speed of one agent's lookups](lookup-speed.md)
+- [Finding the instance that made a lookup](lookup-attribution.md)
 - [An agent's memory](agent-memory.md)
 - [What an idle agent costs](idle-agent.md)
 - [Protecting the agent from its instances](agent-protection.md)

@@ -100,6 +100,7 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 		event.process = &supervisor.Caller{Release: call.Release, CallerRecord: supervisor.CallerRecord{
 			Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port, HostPorts: event.caller.HostPorts, Revision: call.Revision,
 		}}
+		event.process.PodCgroup = supervisor.FindPodCgroup(call.PID)
 		if call.Namespace.IsSeparate(p.BootID) {
 			event.process.Sandbox = supervisor.FindSandbox(call.Namespace.Inode)
 		}

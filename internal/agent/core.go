@@ -110,6 +110,7 @@ type Core struct {
 	loadedReplacements ReplacementSet
 	callers            callerTable
 	pacer              launchPacer
+	lookups            lookupState
 }
 
 // NewCore returns an agent that has not registered. Call SetUpstreams next.
@@ -288,6 +289,7 @@ func (c *Core) ReportState(now clock.Instant, state region.InstanceState) {
 		return
 	}
 	c.updateUnreadyTimer(state)
+	c.followLookupState(state)
 	if !slices.Contains(c.unreported, state.Instance) {
 		c.unreported = append(c.unreported, state.Instance)
 	}
@@ -334,6 +336,7 @@ func (c *Core) takeExternalGrants() (grants []region.Grant) {
 			delete(c.callers.ids, grant.Instance)
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseAdopted}
 			c.grants[grant.Instance] = local
+			c.followLookupState(local.InstanceState)
 			grants = append(grants, grant)
 		}
 	}
@@ -359,6 +362,7 @@ func (c *Core) takeLaunches(now clock.Instant) (launches []region.Grant) {
 			}
 			local.InstanceState = region.InstanceState{Grant: grant, Phase: region.PhaseStarting}
 			c.grants[grant.Instance] = local
+			c.followLookupState(local.InstanceState)
 			c.handleCaller(grant)
 			launches = append(launches, grant)
 		case !c.isOfActivePlan(grant) || c.holdsDependencies(grant.Instance) && !c.awaitsSuspendedMachines(now, grant.Instance):
@@ -379,6 +383,7 @@ func (c *Core) addMachineState(request *protocol.Request) {
 		}
 		request.Heartbeats = append(request.Heartbeats, protocol.Heartbeat{
 			Report: report, ViewIndex: c.getAttestedIndex(), StagedVersion: c.getStagedVersion(), HasLaunchBacklog: c.pacer.hasBacklog(),
+			Lookups: c.lookups.table.List(),
 		})
 	case c.assignment != nil:
 		request.Registrations = append(request.Registrations, ledger.Registration{

@@ -30,6 +30,7 @@ func (c *Core) followViewPlan() {
 		c.followDependencies(instance)
 	}
 	c.forgetReclaimed(compiled)
+	c.followLookupPlan(compiled)
 	c.config.Plan = compiled
 	c.followReplacements()
 }

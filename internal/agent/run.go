@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lumen.example/lumen.git/internal/agent/attribution"
 	"lumen.example/lumen.git/internal/agent/discovery"
 	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/agent/instancedir/planrequest"
@@ -46,9 +47,11 @@ type process struct {
 	members   *membership.Store
 	trust     *membership.TrustStore
 	store     *discovery.Store
+	watcher   *attribution.Watcher
 
 	mutex      sync.Mutex
 	states     []region.InstanceState // from the supervisor
+	evidence   []attribution.Evidence // from watcher
 	stopOrders stopOrders
 	hasStates  link.Signal
 
@@ -122,10 +125,11 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 		return err
 	}
 	defer p.alarm.Close()
+	p.watcher = attribution.NewWatcher(cmp.Or(p.Speed, 1).ToClock(region.LookupRepeatInterval), p.queueEvidence)
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Logger: p.Logger})
+		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Watcher: p.watcher, Logger: p.Logger})
 	})
 	if !p.IsAlwaysAtGate {
 		go p.watchGateWaiter(groupCtx) // not awaited, because the disk may hang
@@ -289,6 +293,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 	p.store.Update(func() { core.SetUpstreams(clock.Now(), topology, nodes.epoch) })
 	client := link.NewClient(append(relays, nodes.upstreams...), feed.ComputeDialDelay(len(core.View().Plan().Machines)), p.Logger)
 	client.DuplicateCount = p.DuplicateCount
+	findOwner := selectFindOwner(runner)
 	for {
 		p.pauses.checkForPause(clock.Now(), core, runner)
 		// After every wake-up: a heartbeat must not confirm a state that is known to be old.
@@ -298,6 +303,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 				core.ReportState(reportTime, state)
 			}
 		}
+		p.passEvidence(core)
 		p.followPlans(ctx, core, runner)
 		if p.getAddress(p.plans.active.Load()) != p.address {
 			return errAddressLost
@@ -308,6 +314,7 @@ func (p *process) driveCore(ctx context.Context, core *Core, runner supervisor.R
 		now := clock.Now()
 		p.followContact(now, core)
 		output := core.Flush(now)
+		p.watcher.SetStarts(core.GetStarts(), findOwner)
 		if output.HasRegistered {
 			// A relay stays fresh for seconds after the quorum is lost. Only the registration proves a quorum since this process began.
 			p.store.Attach(core.View())

@@ -73,7 +73,7 @@ func (x FetchRequest_File) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchRequest_File.Descriptor instead.
 func (FetchRequest_File) EnumDescriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Package protocol documents the fields of FeedRequest and FeedUpdate.
@@ -106,6 +106,7 @@ type FeedRequest struct {
 	ViewForm     uint32 `protobuf:"varint,14,opt,name=view_form,json=viewForm,proto3" json:"view_form,omitempty"`
 	// The positions among the reports of the machines with a launch backlog.
 	BacklogPositions []uint32 `protobuf:"varint,170,rep,packed,name=backlog_positions,json=backlogPositions,proto3" json:"backlog_positions,omitempty"`
+	Lookups          *Lookups `protobuf:"bytes,171,opt,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -294,6 +295,92 @@ func (x *FeedRequest) GetBacklogPositions() []uint32 {
 	return nil
 }
 
+func (x *FeedRequest) GetLookups() *Lookups {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+// One row for each region.Lookup of a FeedRequest.
+type Lookups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Among the reports.
+	Positions   []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Instances   []uint32 `protobuf:"varint,2,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	Generations []uint32 `protobuf:"varint,3,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Services    []uint32 `protobuf:"varint,4,rep,packed,name=services,proto3" json:"services,omitempty"`
+	// 1 if it is identified, plus 2 if it is repeated.
+	Flags         []byte `protobuf:"bytes,5,opt,name=flags,proto3" json:"flags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookups) Reset() {
+	*x = Lookups{}
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookups) ProtoMessage() {}
+
+func (x *Lookups) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookups.ProtoReflect.Descriptor instead.
+func (*Lookups) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lookups) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Lookups) GetInstances() []uint32 {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *Lookups) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *Lookups) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Lookups) GetFlags() []byte {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
 // The part of a FeedRequest that outlives its replacement by a newer one.
 type FeedRequestHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +391,7 @@ type FeedRequestHeader struct {
 
 func (x *FeedRequestHeader) Reset() {
 	*x = FeedRequestHeader{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +403,7 @@ func (x *FeedRequestHeader) String() string {
 func (*FeedRequestHeader) ProtoMessage() {}
 
 func (x *FeedRequestHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[1]
+	mi := &file_lumen_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +416,7 @@ func (x *FeedRequestHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequestHeader.ProtoReflect.Descriptor instead.
 func (*FeedRequestHeader) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeedRequestHeader) GetNeedsReply() bool {
@@ -350,7 +437,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +449,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[2]
+	mi := &file_lumen_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +462,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanStatus) GetActive() *PlanRevision {
@@ -425,7 +512,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +524,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[3]
+	mi := &file_lumen_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +537,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Delta) GetFromIndex() uint64 {
@@ -570,7 +657,7 @@ type MachineDelta struct {
 
 func (x *MachineDelta) Reset() {
 	*x = MachineDelta{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +669,7 @@ func (x *MachineDelta) String() string {
 func (*MachineDelta) ProtoMessage() {}
 
 func (x *MachineDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[4]
+	mi := &file_lumen_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +682,7 @@ func (x *MachineDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineDelta.ProtoReflect.Descriptor instead.
 func (*MachineDelta) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MachineDelta) GetChangeAge() uint64 {
@@ -660,7 +747,7 @@ type FeedUpdate struct {
 
 func (x *FeedUpdate) Reset() {
 	*x = FeedUpdate{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +759,7 @@ func (x *FeedUpdate) String() string {
 func (*FeedUpdate) ProtoMessage() {}
 
 func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[5]
+	mi := &file_lumen_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +772,7 @@ func (x *FeedUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate.ProtoReflect.Descriptor instead.
 func (*FeedUpdate) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedUpdate) GetDelta() *Delta {
@@ -861,7 +948,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +960,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[6]
+	mi := &file_lumen_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +973,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchRequest) GetFile() FetchRequest_File {
@@ -919,7 +1006,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[7]
+	mi := &file_lumen_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1018,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[7]
+	mi := &file_lumen_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1031,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -981,7 +1068,7 @@ type FeedUpdate_Assignment struct {
 
 func (x *FeedUpdate_Assignment) Reset() {
 	*x = FeedUpdate_Assignment{}
-	mi := &file_lumen_v1_feed_proto_msgTypes[8]
+	mi := &file_lumen_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1080,7 @@ func (x *FeedUpdate_Assignment) String() string {
 func (*FeedUpdate_Assignment) ProtoMessage() {}
 
 func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_feed_proto_msgTypes[8]
+	mi := &file_lumen_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1093,7 @@ func (x *FeedUpdate_Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedUpdate_Assignment.ProtoReflect.Descriptor instead.
 func (*FeedUpdate_Assignment) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{5, 0}
+	return file_lumen_v1_feed_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *FeedUpdate_Assignment) GetMachine() uint32 {
@@ -1139,7 +1226,7 @@ var File_lumen_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\xd5\x06\n" +
+	"\x13lumen/v1/feed.proto\x12\blumen.v1\x1a\x15lumen/v1/ledger.proto\x1a\x13lumen/v1/plan.proto\"\x83\a\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06R\n" +
 	"probeNonce\x12&\n" +
@@ -1169,7 +1256,14 @@ const file_lumen_v1_feed_proto_rawDesc = "" +
 	"\x12previous_send_time\x18\xa1\x01 \x01(\x03R\x10previousSendTime\x12$\n" +
 	"\roverdue_times\x18\xa2\x01 \x01(\fR\foverdueTimes\x12\x1b\n" +
 	"\tview_form\x18\x0e \x01(\rR\bviewForm\x12,\n" +
-	"\x11backlog_positions\x18\xaa\x01 \x03(\rR\x10backlogPositions\"4\n" +
+	"\x11backlog_positions\x18\xaa\x01 \x03(\rR\x10backlogPositions\x12,\n" +
+	"\alookups\x18\xab\x01 \x01(\v2\x11.lumen.v1.LookupsR\alookups\"\x99\x01\n" +
+	"\aLookups\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions\x12\x1c\n" +
+	"\tinstances\x18\x02 \x03(\rR\tinstances\x12 \n" +
+	"\vgenerations\x18\x03 \x03(\rR\vgenerations\x12\x1a\n" +
+	"\bservices\x18\x04 \x03(\rR\bservices\x12\x14\n" +
+	"\x05flags\x18\x05 \x01(\fR\x05flags\"4\n" +
 	"\x11FeedRequestHeader\x12\x1f\n" +
 	"\vneeds_reply\x18\x04 \x01(\bR\n" +
 	"needsReply\"\x97\x01\n" +
@@ -1287,45 +1381,47 @@ func file_lumen_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_lumen_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lumen_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lumen_v1_feed_proto_goTypes = []any{
 	(FetchRequest_File)(0),        // 0: lumen.v1.FetchRequest.File
 	(*FeedRequest)(nil),           // 1: lumen.v1.FeedRequest
-	(*FeedRequestHeader)(nil),     // 2: lumen.v1.FeedRequestHeader
-	(*PlanStatus)(nil),            // 3: lumen.v1.PlanStatus
-	(*Delta)(nil),                 // 4: lumen.v1.Delta
-	(*MachineDelta)(nil),          // 5: lumen.v1.MachineDelta
-	(*FeedUpdate)(nil),            // 6: lumen.v1.FeedUpdate
-	(*FetchRequest)(nil),          // 7: lumen.v1.FetchRequest
-	(*FileChunk)(nil),             // 8: lumen.v1.FileChunk
-	(*FeedUpdate_Assignment)(nil), // 9: lumen.v1.FeedUpdate.Assignment
-	(*Reports)(nil),               // 10: lumen.v1.Reports
-	(*Registration)(nil),          // 11: lumen.v1.Registration
-	(*PlanRevision)(nil),          // 12: lumen.v1.PlanRevision
-	(*InstanceStates)(nil),        // 13: lumen.v1.InstanceStates
+	(*Lookups)(nil),               // 2: lumen.v1.Lookups
+	(*FeedRequestHeader)(nil),     // 3: lumen.v1.FeedRequestHeader
+	(*PlanStatus)(nil),            // 4: lumen.v1.PlanStatus
+	(*Delta)(nil),                 // 5: lumen.v1.Delta
+	(*MachineDelta)(nil),          // 6: lumen.v1.MachineDelta
+	(*FeedUpdate)(nil),            // 7: lumen.v1.FeedUpdate
+	(*FetchRequest)(nil),          // 8: lumen.v1.FetchRequest
+	(*FileChunk)(nil),             // 9: lumen.v1.FileChunk
+	(*FeedUpdate_Assignment)(nil), // 10: lumen.v1.FeedUpdate.Assignment
+	(*Reports)(nil),               // 11: lumen.v1.Reports
+	(*Registration)(nil),          // 12: lumen.v1.Registration
+	(*PlanRevision)(nil),          // 13: lumen.v1.PlanRevision
+	(*InstanceStates)(nil),        // 14: lumen.v1.InstanceStates
 }
 var file_lumen_v1_feed_proto_depIdxs = []int32{
-	10, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
-	11, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
-	12, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
-	12, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
-	12, // 4: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
-	12, // 5: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
-	12, // 6: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
-	5,  // 7: lumen.v1.Delta.machines:type_name -> lumen.v1.MachineDelta
-	4,  // 8: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
-	9,  // 9: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
-	3,  // 10: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
-	0,  // 11: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
-	12, // 12: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
-	13, // 13: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
-	7,  // 14: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
-	8,  // 15: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 0: lumen.v1.FeedRequest.reports:type_name -> lumen.v1.Reports
+	12, // 1: lumen.v1.FeedRequest.registrations:type_name -> lumen.v1.Registration
+	13, // 2: lumen.v1.FeedRequest.plan:type_name -> lumen.v1.PlanRevision
+	13, // 3: lumen.v1.FeedRequest.next_plan:type_name -> lumen.v1.PlanRevision
+	2,  // 4: lumen.v1.FeedRequest.lookups:type_name -> lumen.v1.Lookups
+	13, // 5: lumen.v1.PlanStatus.active:type_name -> lumen.v1.PlanRevision
+	13, // 6: lumen.v1.PlanStatus.staged:type_name -> lumen.v1.PlanRevision
+	13, // 7: lumen.v1.Delta.plan:type_name -> lumen.v1.PlanRevision
+	6,  // 8: lumen.v1.Delta.machines:type_name -> lumen.v1.MachineDelta
+	5,  // 9: lumen.v1.FeedUpdate.delta:type_name -> lumen.v1.Delta
+	10, // 10: lumen.v1.FeedUpdate.assignments:type_name -> lumen.v1.FeedUpdate.Assignment
+	4,  // 11: lumen.v1.FeedUpdate.plans:type_name -> lumen.v1.PlanStatus
+	0,  // 12: lumen.v1.FetchRequest.file:type_name -> lumen.v1.FetchRequest.File
+	13, // 13: lumen.v1.FetchRequest.revision:type_name -> lumen.v1.PlanRevision
+	14, // 14: lumen.v1.FeedUpdate.Assignment.completions:type_name -> lumen.v1.InstanceStates
+	8,  // 15: lumen.v1.Files.Fetch:input_type -> lumen.v1.FetchRequest
+	9,  // 16: lumen.v1.Files.Fetch:output_type -> lumen.v1.FileChunk
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_feed_proto_init() }
@@ -1341,7 +1437,7 @@ func file_lumen_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_feed_proto_rawDesc), len(file_lumen_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,8 +87,12 @@ func (s *tcpSession) readRequests(ctx context.Context) {
 			s.answerNow(request, true)
 			s.connection.lookupCount.Add(-1)
 		}
+		waiter := s.resolver
+		if !hasView { // otherwise answerNow has noted the query
+			waiter = s.watchQuery(s.connection.getClient(true))
+		}
 		isWaiting := waits.TryGo(func() error {
-			s.awaitUDPReply(ctx, request) // only for its wait
+			waiter.awaitUDPReply(ctx, request) // only for its wait
 			finishLookup()
 			return nil
 		})
@@ -106,6 +110,9 @@ func (s *tcpSession) answerNow(request *dns.Msg, isFinal bool) (isHandled, hasVi
 	packet, code := encodeReply(nil, request, true, func(query Query) lookupResult {
 		query.canStream = true
 		result := s.lookUpNow(query)
+		if !isFinal && s.isWatched(&result) {
+			result = s.watchQuery(s.connection.getClient(true)).lookUpNow(query)
+		}
 		isLarge, hasView = result.streamed != nil, result.outcome != Stale && result.outcome != Unfollowed
 		return result
 	})

@@ -61,6 +61,12 @@ func (r resolver) answerBatches(ctx context.Context, socket *net.UDPConn) error 
 	for i := range queries {
 		queries[i].Buffers, replies[i].Buffers = [][]byte{make([]byte, maxUDPBytes)}, [][]byte{nil}
 	}
+	var isWatched bool
+	lookUp := func(query Query) lookupResult {
+		result := r.lookUpNow(query)
+		isWatched = r.isWatched(&result)
+		return result
+	}
 	for {
 		queryCount, err := batches.ReadBatch(queries, 0)
 		if err != nil {
@@ -72,9 +78,12 @@ func (r resolver) answerBatches(ctx context.Context, socket *net.UDPConn) error 
 			if request == nil {
 				continue
 			}
-			packet, code := encodeReply(replies[replyCount].Buffers[0], request, false, r.lookUpNow)
-			if code == dns.RcodeServerFailure {
-				go func(peer net.Addr) { _, _ = socket.WriteTo(r.awaitUDPReply(ctx, request), peer) }(query.Addr)
+			isWatched = false
+			packet, code := encodeReply(replies[replyCount].Buffers[0], request, false, lookUp)
+			if code == dns.RcodeServerFailure || isWatched {
+				go func(peer net.Addr) {
+					_, _ = socket.WriteTo(r.watchQuery(newClient(peer, socket.LocalAddr(), true)).awaitUDPReply(ctx, request), peer)
+				}(query.Addr)
 				continue
 			}
 			replies[replyCount].Addr, replies[replyCount].Buffers[0] = query.Addr, packet

@@ -65,8 +65,9 @@ func (r resolver) serveLookup(ctx context.Context, exchange *fasthttp.RequestCtx
 	query.canStream = true
 	result, overloaded := r.lookUpNow(query), false
 	connection, hasConnection := exchange.Conn().(*httpConnection)
-	if !hasHTTPAnswer(result) || result.streamed != nil {
+	if !hasHTTPAnswer(result) || result.streamed != nil || r.isWatched(&result) {
 		if hasConnection {
+			r.request = &watchedRequest{client: connection.getClient(false), isRepeatable: true}
 			var stop func()
 			ctx, stop = connection.cancelOnDisconnect(ctx)
 			defer stop()

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/valyala/fasthttp"
 
+	"lumen.example/lumen.git/internal/agent/attribution"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/ledger/readyset"
 	"lumen.example/lumen.git/internal/testsupport"
@@ -27,7 +28,9 @@ type testServer struct {
 }
 
 // startServer runs Serve on the default ports of a private loopback address, without a view.
-func startServer(t testing.TB) testServer {
+func startServer(t testing.TB) testServer { return startServerWithWatcher(t, nil) }
+
+func startServerWithWatcher(t testing.TB, watcher *attribution.Watcher) testServer {
 	block := testsupport.NewLoopbackBlock(t)
 	server := testServer{
 		Store: NewStore(), client: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
@@ -35,7 +38,7 @@ func startServer(t testing.TB) testServer {
 	}
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- Serve(t.Context(), Config{Store: server.Store, Address: block.GetAddress(1), Logger: slog.New(slog.DiscardHandler)})
+		stopped <- Serve(t.Context(), Config{Store: server.Store, Address: block.GetAddress(1), Watcher: watcher, Logger: slog.New(slog.DiscardHandler)})
 	}()
 	t.Cleanup(func() {
 		if err := <-stopped; err != nil {

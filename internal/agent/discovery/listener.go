@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lumen.example/lumen.git/internal/agent/attribution"
 )
 
 // evictingListener limits the number of TCP connections. At the limit it closes the one that has waited
@@ -106,6 +108,15 @@ type evictableConnection struct {
 	// These are when the call began, in nanoseconds since the listener's origin; or notBlocked.
 	readTime, writeTime atomic.Int64
 	lookupCount         atomic.Int32 // of those that wait beside a Read
+	client              *attribution.Client
+}
+
+// getClient is for the goroutine that reads the requests.
+func (c *evictableConnection) getClient(isDNS bool) *attribution.Client {
+	if c.client == nil {
+		c.client = newClient(c.RemoteAddr(), c.LocalAddr(), isDNS)
+	}
+	return c.client
 }
 
 func (c *evictableConnection) getBlockTime() int64 {

@@ -42,6 +42,8 @@ type Answer struct {
 	// ReadyCount counts the ready instances that pass the filter; Instances is a subset of them.
 	ReadyCount int
 	Instances  []region.InstanceID
+	// IsUnready says that Service is below its min_ready. Like Service, it is also valid if the outcome is Suspended or Unmatched.
+	IsUnready bool
 
 	streamed     *subsetIterator
 	replacements []plan.Replacement // all that pass the filter
@@ -106,6 +108,7 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 	if state == nil {
 		return Answer{Service: service}, Unfollowed
 	}
+	answer := Answer{Service: service, IsUnready: state.CountReady() < view.Plan().Services[service].MinReady && state.CountReady() < view.GetMinReady(service)}
 	mask := query.Cache.getMask(view.Plan(), service, query.Filter)
 	replacements := query.Filter.selectReplacements(view.Plan(), state.Replacements)
 	readyWords, readyCount := mask.selectReady(state)
@@ -114,16 +117,16 @@ func Lookup(view *readyset.View, now clock.Instant, query Query) (Answer, Outcom
 		// Resolvers ask for both families at once, and repeat or report a failure of either. So both
 		// fail while nothing is ready, lest that become a permanent "no such host", and neither does afterwards.
 		if state.CountReady() > 0 && readyCount+len(replacements) == 0 {
-			return Answer{}, Unmatched
+			return answer, Unmatched
 		}
 		mask = query.Cache.getMask(view.Plan(), service, FilterNone)
 	case mask.count+len(replacements) == 0 && query.Filter != FilterNone:
-		return Answer{}, Unmatched
+		return answer, Unmatched
 	}
 	if mask.count > 0 && state.CountReady() == 0 && state.HasRecords {
-		return Answer{}, Suspended
+		return answer, Suspended
 	}
-	answer := Answer{Service: service, LedgerIndex: view.Index(), Age: age, ReadyCount: readyCount + len(replacements), replacements: replacements}
+	answer.LedgerIndex, answer.Age, answer.ReadyCount, answer.replacements = view.Index(), age, readyCount+len(replacements), replacements
 	if subset := newSubsetIterator(view.Plan(), &answer, readyWords, query); query.canStream && subset.size > maxBufferedInstances {
 		subset.readyWords = slices.Clone(readyWords)
 		answer.streamed = new(subset)

@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"lumen.example/lumen.git/internal/agent/attribution"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/transport"
 )
@@ -34,7 +35,9 @@ type Config struct {
 	// Address defaults to 127.0.0.1. Discovery has no authentication, so keep it on loopback.
 	Address           netip.Addr
 	HTTPPort, DNSPort uint16
-	Logger            *slog.Logger
+	// Watcher, if set, learns of the lookups of services that are not ready.
+	Watcher *attribution.Watcher
+	Logger  *slog.Logger
 }
 
 // Serve answers over HTTP, and DNS on UDP and TCP, until ctx ends; it then returns nil. Each bind
@@ -80,7 +83,7 @@ func Serve(ctx context.Context, config Config) error {
 
 func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
 	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
-		if _, err := writer.Write(resolver.awaitUDPReply(ctx, request)); err != nil {
+		if _, err := writer.Write(resolver.watchQuery(newClient(writer.RemoteAddr(), writer.LocalAddr(), true)).awaitUDPReply(ctx, request)); err != nil {
 			logger.Debug("DNS reply not sent", "error", err)
 		}
 	})

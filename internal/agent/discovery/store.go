@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lumen.example/lumen.git/internal/agent/attribution"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger/readyset"
@@ -122,12 +123,15 @@ type resolver struct {
 	unreadyWaits *semaphore.Weighted
 	// These count the large answers that wait for their turn, and those that have it.
 	queued, streaming *semaphore.Weighted
+
+	watcher *attribution.Watcher
+	request *watchedRequest // nil unless this copy serves one request
 }
 
 func newResolver(config Config) resolver {
 	return resolver{
 		store: config.Store, machine: config.Machine, waiting: semaphore.NewWeighted(maxWaitingLookups), unreadyWaits: semaphore.NewWeighted(maxUnreadyWaits),
-		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams),
+		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams), watcher: config.Watcher,
 	}
 }
 
@@ -136,7 +140,11 @@ func (r resolver) lookUpNow(query Query) lookupResult {
 	if !query.isStable {
 		query.Rotation = rand.Uint32() // a counter would resonate with callers that alternate between names
 	}
-	return r.store.lookUpNow(query)
+	result := r.store.lookUpNow(query)
+	if r.request != nil && r.noteLookup(&result) {
+		return r.store.lookUpNow(query) // the first result has aged meanwhile (P5)
+	}
+	return result
 }
 
 // awaitResult repeats query after each update until isFinal accepts the result, timeout passes or

@@ -52,6 +52,8 @@ type CallerRecord struct {
 	Revision string     `json:"revision,omitempty"`
 	// HostPorts restricts the instances that the caller fits.
 	HostPorts manifest.HostPorts `json:"host_ports,omitempty"`
+	// PodCgroup is the result of FindPodCgroup.
+	PodCgroup string `json:"pod_cgroup,omitempty"`
 }
 
 func (c CallerRecord) isSameCaller(other CallerRecord) bool {

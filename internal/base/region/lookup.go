@@ -5,6 +5,9 @@ import "time"
 // LookupRepeatInterval separates a second request for a service from the several queries of one resolution.
 const LookupRepeatInterval = time.Second
 
+// MaxMachineLookups bounds the lookups of one heartbeat.
+const MaxMachineLookups = 128
+
 // Lookup says that the process of a grant, before its first readiness, has asked discovery for a service that was not ready.
 type Lookup struct {
 	Grant

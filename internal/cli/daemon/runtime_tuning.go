@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -44,21 +43,14 @@ func tuneRuntime(ctx context.Context) {
 			debug.SetGCPercent(gcPercent)
 			appliedPercent = gcPercent
 		}
-		beginTime, beginCPUTime := clock.Now(), readCPUTime()
+		beginTime, beginCPUTime := clock.Now(), clock.ReadCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 		if !clock.SleepUntilTick(ctx, tuningInterval) {
 			return
 		}
-		cpuShare := float64(readCPUTime()-beginCPUTime) / float64(clock.Now().Sub(beginTime))
+		cpuShare := float64(clock.ReadCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-beginCPUTime) / float64(clock.Now().Sub(beginTime))
 		metrics.Read(liveHeap)
 		processorCount, gcPercent = chooseProcessorCount(processorCount, maxProcessors, cpuShare), chooseGCPercent(liveHeap[0].Value.Uint64())
 	}
-}
-
-func readCPUTime() time.Duration {
-	var reading unix.Timespec
-	// It cannot fail. unix.ClockGettime would wake the runtime's monitor thread.
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&reading)), 0)
-	return time.Duration(reading.Nano())
 }
 
 func chooseProcessorCount(currentCount, maxCount int, cpuShare float64) int {

@@ -36,6 +36,7 @@ func (r *Request) Encode() *lumenpb.FeedRequest {
 		NeedsReply:       r.NeedsReply,
 		Reports:          ledger.EncodeReports(r.Heartbeats, func(h *Heartbeat) *ledger.Report { return &h.Report }),
 		Registrations:    ledger.EncodeRegistrations(r.Registrations),
+		Lookups:          encodeLookups(r.Heartbeats),
 		Plan:             r.Interest.Plan.Encode(),
 		NextPlan:         r.Interest.NextPlan.Encode(),
 		OverdueTimes:     column.Map(r.OverdueTimes, func(overdue time.Duration) byte { return byte(min(overdue/overdueTimeUnit, math.MaxUint8)) }),
@@ -93,6 +94,9 @@ func DecodeRequest(message *lumenpb.FeedRequest, compiled *plan.Plan) (*Request,
 	}
 	for _, position := range message.BacklogPositions {
 		request.Heartbeats[position].HasLaunchBacklog = true
+	}
+	if err := decodeLookups(message.Lookups, request.Heartbeats); err != nil {
+		return nil, err
 	}
 	return request, nil
 }

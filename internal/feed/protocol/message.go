@@ -27,6 +27,8 @@ type Heartbeat struct {
 	StagedVersion plan.Version
 	// HasLaunchBacklog says that the agent needs over a second to launch the grants that it holds.
 	HasLaunchBacklog bool
+	// Lookups is the machine's present evidence of undeclared dependencies. It is never modified. A relay of b72c9077 drops it.
+	Lookups []region.Lookup
 }
 
 // Probe identifies the moment at which one process sent a Request.

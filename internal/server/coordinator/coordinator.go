@@ -147,6 +147,7 @@ func (c *Coordinator) ReceiveHeartbeat(now clock.Instant, heartbeat *protocol.He
 	c.planChange.noteHeartbeat(now, heartbeat)
 	if c.scheduler != nil {
 		c.scheduler.SetLaunchBacklog(heartbeat.Machine, heartbeat.HasLaunchBacklog)
+		c.passLookups(now, heartbeat)
 	}
 	switch {
 	case !c.state.AcceptsReport(&heartbeat.Report):

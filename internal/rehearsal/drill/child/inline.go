@@ -28,6 +28,8 @@ type inlineRunner struct {
 	goroutines sync.WaitGroup
 	// running has the *inlineAttempt of each grant that has a goroutine.
 	running sync.Map
+	// socketOwners has the region.Grant of each open request, by the local address of its socket.
+	socketOwners sync.Map
 }
 
 func (l *link) openInlineRunner(config supervisor.Config) (supervisor.Runner, []region.InstanceState, error) {
@@ -137,7 +139,7 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 		attempt := fake.Attempt{
 			Pipe: r.link.pipe, Table: r.link.table, Grant: state.Grant, Service: spec.Service,
 			IsOneshot: spec.Type == manifest.TypeOneshot, SleepUntil: func(deadline ipc.Nanoseconds) bool { return sleepUntil(ctx, deadline) },
-			IsModelled: r.link.settings.IsModelled, Lookups: r.link.settings.Lookups[spec.Service], SendRequest: func(request []byte) []byte { return r.sendRequest(ctx, request) },
+			IsModelled: r.link.settings.IsModelled, Lookups: r.link.settings.Lookups[spec.Service], SendRequest: func(request []byte) []byte { return r.sendRequest(ctx, state.Grant, request) },
 		}
 		state.Phase = attempt.FinishStart(phaseTime, timeoutTime)
 		if state.Phase == region.PhaseStarting {
@@ -172,13 +174,15 @@ func (r *inlineRunner) resumeAttempt(ctx context.Context, state region.InstanceS
 }
 
 // sendRequest returns the response of the runner's own agent, or nil. Unlike that of a fake, it blocks no thread.
-func (r *inlineRunner) sendRequest(ctx context.Context, request []byte) []byte {
+func (r *inlineRunner) sendRequest(ctx context.Context, grant region.Grant, request []byte) []byte {
 	agent := netip.AddrPortFrom(r.link.settings.Machines[r.config.Machine].Address, discovery.DefaultHTTPPort)
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", agent.String())
 	if err != nil {
 		return nil
 	}
 	defer connection.Close()
+	r.socketOwners.Store(connection.LocalAddr().String(), grant)
+	defer r.socketOwners.Delete(connection.LocalAddr().String())
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	if _, err := connection.Write(request); err != nil {
 		return nil
@@ -188,6 +192,13 @@ func (r *inlineRunner) sendRequest(ctx context.Context, request []byte) []byte {
 		return nil
 	}
 	return response
+}
+
+// FindSocketOwner implements supervisor.SocketOwnerFinder.
+func (r *inlineRunner) FindSocketOwner(client, _ net.Addr, _ []region.Grant) (owner region.Grant, candidates []region.Grant) {
+	stored, _ := r.socketOwners.Load(client.String())
+	owner, _ = stored.(region.Grant)
+	return owner, nil
 }
 
 func sleepUntil(ctx context.Context, deadline ipc.Nanoseconds) bool {

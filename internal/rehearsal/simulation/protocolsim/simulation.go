@@ -136,7 +136,7 @@ func (s *simulation) buildRegion() {
 	}
 	s.plans = planState{versions: []*plan.Plan{s.plan}, encoded: map[plan.Revision][]byte{}, isFinal: map[plan.Revision]bool{{}: true}}
 	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: s.scenario, Detail: history.DetailProtocol})
-	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState})
+	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState, LookUp: s.sendLookup})
 	s.invariants = newInvariantState()
 	s.addNodes()
 	s.addMachines()

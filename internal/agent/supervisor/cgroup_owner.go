@@ -1,0 +1,62 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+// podCgroupPattern matches the UID of a pod as both cgroup drivers of the kubelet write it.
+var podCgroupPattern = regexp.MustCompile(`pod[0-9a-f]{8}([-_][0-9a-f]{4}){3}[-_][0-9a-f]{12}`)
+
+// FindPodCgroup returns the part of its cgroup's path that a process shares with the other containers of its pod, or "".
+func FindPodCgroup(pid int) string {
+	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid)) // the process may be unknown, or have exited
+	return string(podCgroupPattern.Find(cgroups))
+}
+
+// findCgroupOwner finds a unit, or a pod in the host's network namespace. Their processes do not descend from the agent.
+func (s *Supervisor) findCgroupOwner(records []record, findPath func() string) region.Grant {
+	isInUnit := func(unit string) bool { return slices.Contains(strings.Split(findPath(), "/"), unit) }
+	for _, r := range records {
+		if pod := r.Caller.PodCgroup; pod != "" && strings.Contains(findPath(), pod) || slices.ContainsFunc(s.getAttempt(r).listNamedUnits(), isInUnit) {
+			return r.getGrant()
+		}
+	}
+	return region.Grant{}
+}
+
+// findCgroupPath returns the directory of a cgroup of version 2, or "". The ID is its file handle, which needs CAP_DAC_READ_SEARCH.
+func findCgroupPath(id uint64) string {
+	const kernfsHandleType = 0xfe // FILEID_KERNFS
+	root, err := os.Open(getCgroupRoot())
+	if err != nil {
+		return ""
+	}
+	defer root.Close()
+	directory, err := unix.OpenByHandleAt(int(root.Fd()), unix.NewFileHandle(kernfsHandleType, binary.NativeEndian.AppendUint64(nil, id)), unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(directory)
+	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", directory)) // the descriptor is open
+	return path
+}
+
+// getCgroupRoot returns the mount point of the cgroups of version 2, or "".
+var getCgroupRoot = sync.OnceValue(func() string {
+	mounts, _ := procfs.GetMounts() // without them, no cgroup is found
+	if index := slices.IndexFunc(mounts, func(mount *procfs.MountInfo) bool { return mount.FSType == "cgroup2" }); index >= 0 {
+		return mounts[index].MountPoint
+	}
+	return ""
+})

@@ -1,0 +1,194 @@
+package supervisor
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/network/transport"
+)
+
+// SocketOwnerFinder is a Runner that can tell which instance a client of discovery belongs to.
+type SocketOwnerFinder interface {
+	// FindSocketOwner is an attribution.FindOwnerFunc.
+	FindSocketOwner(client, server net.Addr, suspects []region.Grant) (owner region.Grant, candidates []region.Grant)
+}
+
+var _ SocketOwnerFinder = (*Supervisor)(nil)
+
+// FindSocketOwner implements SocketOwnerFinder. It examines no process that belongs to no instance.
+func (s *Supervisor) FindSocketOwner(client, server net.Addr, suspects []region.Grant) (owner region.Grant, candidates []region.Grant) {
+	_, isUDP := client.(*net.UDPAddr)
+	endpoints := clientEndpoints{isUDP: isUDP, client: convertAddress(client), server: convertAddress(server)}
+	records, hasCgroup := s.listOpenRecords(suspects), true
+	if address := endpoints.client.Addr(); address.IsLoopback() || transport.MayHaveAddress(address) {
+		socket := diagnoseClient(endpoints)
+		if socket.inode == 0 {
+			return region.Grant{}, suspects
+		}
+		getPath := sync.OnceValue(func() string { return findCgroupPath(socket.cgroupID) })
+		if owner = s.findCgroupOwner(records, getPath); owner == (region.Grant{}) {
+			owner = s.findHolder(records, socket.inode)
+		}
+		hasCgroup = owner != region.Grant{} || getPath() != ""
+	} else if index := slices.IndexFunc(records, func(r record) bool { return r.Caller.Address == address }); index >= 0 {
+		owner = records[index].getGrant()
+	} else {
+		owner = s.findNamespaceOwner(records, endpoints)
+	}
+	for _, r := range records {
+		if owner == (region.Grant{}) && slices.Contains(suspects, r.getGrant()) && s.getAttempt(r).mayHideSockets(r, hasCgroup) {
+			candidates = append(candidates, r.getGrant())
+		}
+	}
+	return owner, candidates
+}
+
+// getAttempt returns that of a saved record, or its successor.
+func (s *Supervisor) getAttempt(r record) *attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cmp.Or(s.attempts[r.Instance], &attempt{})
+}
+
+// mayHideSockets reports whether the grant of r may have a process that is neither in its tree nor in a known cgroup.
+func (a *attempt) mayHideSockets(r record, hasCgroup bool) bool {
+	if !a.spec.Type.HasOtherSupervisor() || a.gated.isTracked {
+		return dockerCallPattern.MatchString(strings.Join(a.spec.Command, " "))
+	}
+	return !hasCgroup || r.Caller.PodCgroup == "" && len(a.listNamedUnits()) == 0
+}
+
+func convertAddress(address net.Addr) netip.AddrPort {
+	endpoint := address.(interface{ AddrPort() netip.AddrPort }).AddrPort()
+	return netip.AddrPortFrom(endpoint.Addr().Unmap().WithZone(""), endpoint.Port())
+}
+
+// listOpenRecords puts those of suspects first. Unlike the attempts' own records, the saved ones can be read by any goroutine.
+func (s *Supervisor) listOpenRecords(suspects []region.Grant) []record {
+	var first, others []record
+	for _, state := range s.stateFiles.getLatest() {
+		if r := state.record; slices.Contains(suspects, r.getGrant()) && r.Phase.IsOpen() {
+			first = append(first, r)
+		} else if r.Phase.IsOpen() {
+			others = append(others, r)
+		}
+	}
+	return append(first, others...)
+}
+
+// listInstanceProcesses yields the main processes of records with their descendants, and then the orphans and probes, which are children of the agent.
+func (s *Supervisor) listInstanceProcesses(records []record) iter.Seq2[int, region.Grant] {
+	return func(yield func(int, region.Grant) bool) {
+		isVisited := map[int]bool{0: true}
+		var visitTree func(pid int, grant region.Grant) bool
+		visitTree = func(pid int, grant region.Grant) bool {
+			if isVisited[pid] {
+				return true
+			}
+			isVisited[pid] = true
+			if !yield(pid, grant) {
+				return false
+			}
+			descendants, _ := listChildren(pid) // an exited process has none
+			return !slices.ContainsFunc(descendants, func(child int) bool { return !visitTree(child, grant) })
+		}
+		for _, r := range records {
+			if !visitTree(r.PID, r.getGrant()) {
+				return
+			}
+		}
+		ownChildren, _ := listChildren(os.Getpid()) // their sockets then have no owner
+		for _, pid := range slices.DeleteFunc(ownChildren, func(pid int) bool { return isVisited[pid] }) {
+			if grant := s.readMarkedGrant(pid); grant != (region.Grant{}) && !visitTree(pid, grant) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Supervisor) readMarkedGrant(pid int) region.Grant {
+	if m, _ := readMarker(pid); m.identity == s.identity && m.boot == s.boot { // an exited process has no marker
+		return m.grant
+	}
+	return region.Grant{}
+}
+
+// findHolder prefers the marker of the process, because an instance may descend from a supervisor that is one too.
+func (s *Supervisor) findHolder(records []record, inode uint64) region.Grant {
+	target := fmt.Sprintf("socket:[%d]", inode)
+	for pid, grant := range s.listInstanceProcesses(records) {
+		if holdsDescriptor(pid, target) {
+			return cmp.Or(s.readMarkedGrant(pid), grant)
+		}
+	}
+	return region.Grant{}
+}
+
+// holdsDescriptor reports whether a link in /proc/PID/fd has target. It begins with the highest descriptors, which are often the newest.
+func holdsDescriptor(pid int, target string) bool {
+	directory, err := os.Open("/proc/" + strconv.Itoa(pid) + "/fd")
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0) // an exited process has none
+	descriptor, link := int(directory.Fd()), make([]byte, len(target)+1)
+	for _, name := range slices.Backward(names) {
+		if length, err := unix.Readlinkat(descriptor, name, link); err == nil && string(link[:length]) == target {
+			return true
+		}
+	}
+	return false
+}
+
+// findNamespaceOwner finds a client in another network namespace, such as that of a container which an instance has started.
+func (s *Supervisor) findNamespaceOwner(records []record, endpoints clientEndpoints) region.Grant {
+	ownNamespace, _ := os.Readlink("/proc/self/ns/net") // without it, one more table is read
+	isVisited := map[string]bool{ownNamespace: true}
+	for pid := range s.listInstanceProcesses(records) {
+		if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid)); err == nil && !isVisited[namespace] {
+			isVisited[namespace] = true
+			if inode := findNamespaceSocket(pid, endpoints); inode != 0 {
+				return s.findHolder(records, inode)
+			}
+		}
+	}
+	return region.Grant{}
+}
+
+// findNamespaceSocket returns the inode of the client's socket in the network namespace of pid, or 0.
+func findNamespaceSocket(pid int, endpoints clientEndpoints) uint64 {
+	files, err := procfs.NewFS(fmt.Sprint("/proc/", pid))
+	if err != nil {
+		return 0
+	}
+	// The process may have exited, and the kernel may lack IPv6.
+	var sockets procfs.NetTCP
+	if endpoints.isUDP {
+		ipv4Sockets, _ := files.NetUDP()
+		ipv6Sockets, _ := files.NetUDP6()
+		sockets = procfs.NetTCP(slices.Concat(ipv4Sockets, ipv6Sockets))
+	} else {
+		ipv4Sockets, _ := files.NetTCP()
+		ipv6Sockets, _ := files.NetTCP6()
+		sockets = slices.Concat(ipv4Sockets, ipv6Sockets)
+	}
+	for _, socket := range sockets {
+		if socket.LocalPort == uint64(endpoints.client.Port()) && endpoints.hasLocalAddress(socket.LocalAddr) {
+			return socket.Inode
+		}
+	}
+	return 0
+}

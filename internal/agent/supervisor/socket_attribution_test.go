@@ -1,0 +1,218 @@
+package supervisor
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest"
+)
+
+// testEndpoint stands for discovery.
+type testEndpoint struct {
+	address      net.Addr
+	acceptClient func() net.Addr
+}
+
+func listenForClients(t testing.TB, protocol, host string) testEndpoint {
+	address := net.JoinHostPort(host, "0")
+	if protocol == "udp" {
+		socket, err := net.ListenPacket(protocol, address)
+		if err != nil {
+			t.Skipf("the host lacks %s: %v", host, err)
+		}
+		t.Cleanup(func() { socket.Close() })
+		return testEndpoint{socket.LocalAddr(), func() net.Addr {
+			_, client, err := socket.ReadFrom(make([]byte, 1))
+			requireSuccess(t, err)
+			return client
+		}}
+	}
+	listener, err := net.Listen(protocol, address)
+	if err != nil {
+		t.Skipf("the host lacks %s: %v", host, err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return testEndpoint{listener.Addr(), func() net.Addr {
+		connection, err := listener.Accept()
+		requireSuccess(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection.RemoteAddr()
+	}}
+}
+
+// formatClient returns a shell command that sends one line and keeps its socket.
+func (e testEndpoint) formatClient() string {
+	endpoint := convertAddress(e.address)
+	return fmt.Sprintf("bash -c 'exec 3<>/dev/%s/%s/%d; echo >&3; exec sleep 600'", e.address.Network(), endpoint.Addr(), endpoint.Port())
+}
+
+func (m *testMachine) expectOwner(client, server net.Addr, expected region.Grant, suspects ...region.Grant) {
+	m.Helper()
+	// A search during the exit of a parent can miss its child.
+	waitUntil(m, fmt.Sprintf("the owner %v of %v", expected, client), func() bool {
+		owner, _ := m.FindSocketOwner(client, server, suspects)
+		return owner == expected
+	})
+}
+
+func (m *testMachine) expectCandidates(client, server net.Addr, expected ...region.Grant) {
+	m.Helper()
+	// A concurrent fork holds a closed socket until its execve.
+	waitUntil(m, fmt.Sprintf("the candidates %v for %v", expected, client), func() bool {
+		owner, candidates := m.FindSocketOwner(client, server, []region.Grant{firstGrant})
+		return owner == region.Grant{} && slices.Equal(candidates, expected)
+	})
+}
+
+func TestInstanceThatCallsDockerMayOwnAnySocket(t *testing.T) {
+	m, endpoint := launchOne(t, newShellSpec(": docker run db; "+idleScript)), listenForClients(t, "tcp", "127.0.0.1")
+	other, err := net.Dial("tcp", endpoint.address.String())
+	requireSuccess(t, err)
+	defer other.Close()
+	m.expectCandidates(other.LocalAddr(), endpoint.address, firstGrant)
+}
+
+func TestSocketOwnerIsFoundAmongTheProcessesOfInstances(t *testing.T) {
+	for _, protocol := range []string{"tcp", "udp"} {
+		for _, host := range []string{"127.0.0.1", "127.0.0.2", "::1"} {
+			t.Run(protocol+" "+host, func(t *testing.T) {
+				endpoint := listenForClients(t, protocol, host)
+				var specs []Spec
+				for index, script := range []string{"exec %s", "(%s; :) & wait", "(setsid %s &); sleep 600"} { // a main process, a grandchild and an orphan
+					specs = append(specs, newShellSpec(fmt.Sprintf(script, endpoint.formatClient())))
+					specs[index].Index = region.InstanceIndex(index)
+				}
+				m := newTestMachine(t, specs...)
+				m.reopen()
+				var clients []net.Addr
+				for instance := range region.InstanceID(len(specs)) {
+					grant := region.Grant{Instance: instance, Generation: 1}
+					m.Launch(grant)
+					client := endpoint.acceptClient()
+					clients = append(clients, client)
+					m.expectOwner(client, endpoint.address, grant, firstGrant)
+					m.expectOwner(client, &net.UDPAddr{IP: net.IPv6unspecified, Port: 7453}, grant, firstGrant) // redirected
+				}
+				m.reopen()
+				for instance, client := range clients {
+					m.expectOwner(client, endpoint.address, region.Grant{Instance: region.InstanceID(instance), Generation: 1})
+				}
+				other, err := net.Dial(protocol, endpoint.address.String())
+				requireSuccess(t, err)
+				m.expectCandidates(other.LocalAddr(), endpoint.address)
+				other.Close()
+				m.expectCandidates(other.LocalAddr(), endpoint.address, firstGrant)
+			})
+		}
+	}
+}
+
+func TestSocketOwnerIsFoundInAnotherNetworkNamespace(t *testing.T) {
+	const enterNamespace = "unshare --map-root-user --net sh -c 'ip link set lo up && ip address add 192.0.2.7/32 dev lo && exec \"$@\"' sh "
+	if output, err := exec.Command("sh", "-c", enterNamespace+"true").CombinedOutput(); err != nil {
+		t.Skipf("cannot create a network namespace: %s", output)
+	}
+	m := launchOne(t, newShellSpec(enterNamespace+"bash -c 'exec 3<>/dev/udp/192.0.2.7/7453; tail -1 /proc/net/udp >socket; exec sleep 600'"))
+	var port int
+	_, err := fmt.Sscanf(strings.Fields(m.readFile("socket"))[1], "070200C0:%X", &port)
+	requireSuccess(t, err)
+	server := &net.UDPAddr{IP: net.IPv4(192, 0, 2, 7), Port: 7453}
+	m.expectOwner(&net.UDPAddr{IP: server.IP, Port: port}, server, firstGrant)
+	m.expectOwner(&net.UDPAddr{IP: net.IPv4(192, 0, 2, 8), Port: port}, server, region.Grant{})
+}
+
+func TestSocketOwnerOfACallerIsFoundByItsAddressOrCgroup(t *testing.T) {
+	m, _ := newGatedMachine(t)
+	caller, awaitRelease := newTestCaller(t)
+	caller.ID, caller.Address = "db@1.service", netip.MustParseAddr("192.0.2.7")
+	const podCgroup = "/kubepods.slice/kubepods-burstable.slice/kubepods-burstable-pod0a1b2c3d_0001_4002_8003_0123456789ab.slice/"
+	caller.PodCgroup = podCgroupPattern.FindString("0::" + podCgroup + "cri-containerd-1.scope\n")
+	m.LaunchForCaller(firstGrant, caller)
+	awaitRelease()
+	server := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7480}
+	m.expectOwner(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 7), Port: 40000}, server, firstGrant)
+	m.expectOwner(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 8), Port: 40000}, server, region.Grant{})
+	for path, expected := range map[string]region.Grant{
+		"/sys/fs/cgroup/system.slice/system-db.slice/db@1.service/worker": firstGrant,
+		"/sys/fs/cgroup/system.slice/system-db.slice/db@2.service":        {},
+		podCgroup + "cri-containerd-2.scope":                              firstGrant,
+		strings.Replace(podCgroup, "0001", "0002", 1):                     {},
+		"": {},
+	} {
+		if actual := m.findCgroupOwner(m.listOpenRecords(nil), func() string { return path }); actual != expected {
+			t.Errorf("the owner of cgroup %q is %v, expected %v", path, actual, expected)
+		}
+	}
+}
+
+func TestCgroupOfASocketIsThatOfItsProcess(t *testing.T) {
+	endpoint := listenForClients(t, "tcp", "127.0.0.1")
+	connection, err := net.Dial("tcp", endpoint.address.String())
+	requireSuccess(t, err)
+	defer connection.Close()
+	socket := diagnoseClient(clientEndpoints{client: convertAddress(connection.LocalAddr()), server: convertAddress(endpoint.address)})
+	path := findCgroupPath(socket.cgroupID)
+	if path == "" {
+		t.Skip("the host has no cgroups of version 2, or this process may not open their handles")
+	}
+	members, err := os.ReadFile(filepath.Join(path, "cgroup.procs"))
+	if err != nil || !strings.Contains("\n"+string(members), fmt.Sprintf("\n%d\n", os.Getpid())) {
+		t.Errorf("cgroup %s lacks this process: %v", path, err)
+	}
+}
+
+// BenchmarkSocketOwner has 52 instances of 11 processes each, which hold 100 sockets for each instance. The host has 2,000 more processes with 10,000 sockets.
+func BenchmarkSocketOwner(b *testing.B) {
+	const instanceCount = 52
+	formatLoad := func(processCount, socketCount int) string {
+		return fmt.Sprintf("for p in {1..%d}; do (for s in {1..%d}; do exec {fd}<>/dev/udp/127.0.0.1/$1; done; exec sleep 600) & done; ", processCount, socketCount)
+	}
+	endpoints := map[string]testEndpoint{"udp": listenForClients(b, "udp", "127.0.0.1"), "tcp": listenForClients(b, "tcp", "127.0.0.1")}
+	buildSpec := func(index int, script string) Spec {
+		spec := newShellSpec("")
+		spec.Index, spec.Probe = region.InstanceIndex(index), manifest.NewProbe(manifest.ProbeNotify)
+		spec.Command = []string{"bash", "-c", script + "echo >loaded; wait", "bash", fmt.Sprint(convertAddress(endpoints["udp"].address).Port())}
+		return spec
+	}
+	specs := []Spec{buildSpec(0, formatLoad(10, 10)+endpoints["udp"].formatClient()+" & "+endpoints["tcp"].formatClient()+" & ")}
+	for index := 1; index < instanceCount; index++ {
+		specs = append(specs, buildSpec(index, formatLoad(10, 10)))
+	}
+	m, others := newTestMachine(b, specs...), newTestMachine(b, buildSpec(0, formatLoad(2000, 5)))
+	others.reopen()
+	others.Launch(firstGrant)
+	m.reopen()
+	var starts []region.Grant
+	for instance := range region.InstanceID(instanceCount) {
+		starts = append(starts, region.Grant{Instance: instance, Generation: 1})
+		m.Launch(starts[instance])
+	}
+	others.readFile("loaded")
+	for protocol, endpoint := range endpoints {
+		client := endpoint.acceptClient()
+		forwarder, err := net.Dial(protocol, endpoint.address.String())
+		requireSuccess(b, err)
+		defer forwarder.Close()
+		runSearches := func(name string, client, server net.Addr, suspects []region.Grant, expected region.Grant) {
+			b.Run(protocol+"/"+name, func(b *testing.B) {
+				for b.Loop() {
+					if actual, _ := m.FindSocketOwner(client, server, suspects); actual != expected {
+						b.Fatalf("FindSocketOwner() = %v, expected %v", actual, expected)
+					}
+				}
+			})
+		}
+		runSearches("1 start", client, endpoint.address, starts[:1], firstGrant)
+		runSearches("8 starts", client, endpoint.address, starts[:8], firstGrant)
+		runSearches("redirected", client, &net.UDPAddr{IP: net.IPv4zero, Port: 7453}, starts[:1], firstGrant)
+		runSearches("forwarder", forwarder.LocalAddr(), endpoint.address, starts[:8], region.Grant{})
+	}
+}
