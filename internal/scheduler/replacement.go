@@ -112,7 +112,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 		r.timers.Push(tracked.overdueTime, service)
 	}
 	if record.Failures > tracked.record.Failures {
-		tracked.backoffEnd = now.Add(s.speed.ToClock(computeBackoff(record.Failures)))
+		tracked.backoffEnd = now.Add(s.drawBackoff(id, record))
 		r.timers.Push(tracked.backoffEnd, service)
 	} else if record.Failures == 0 {
 		tracked.backoffEnd = 0

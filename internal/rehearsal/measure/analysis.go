@@ -15,8 +15,8 @@ import (
 const (
 	never = scenario.Never
 
-	initialBackoff = time.Second
-	maximumBackoff = time.Minute
+	initialBackoff = time.Second / 2 // these are the lower ends of the jitter
+	maximumBackoff = time.Minute / 2
 	// failedAttemptCount failed attempts in a row make an instance count toward a failed service.
 	failedAttemptCount = 3
 )

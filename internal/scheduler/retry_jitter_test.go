@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lumen.example/lumen.git/internal/base/region"
+)
+
+func TestInstancesThatFailTogetherRetryApart(t *testing.T) {
+	const instanceCount, failureCount = 100, 7 // the backoff is then at its maximum
+	for _, isGroup := range []bool{false, true} {
+		service := "{name: app, machines: [" + strings.Repeat("m1, ", instanceCount) + "]}"
+		if isGroup {
+			service = strings.Replace(service, "app,", "app, start_together: true,", 1)
+		}
+		l := newTestLeader(t, PolicyDefault, `
+domains: [{name: site, budget_watts: 10000}]
+machines: [{name: m1, address: 127.1.0.1, domain: site}]
+services: [`+service+"]")
+		for range failureCount {
+			l.advanceTime(maxBackoff)
+			l.reportStarts("app", region.PhaseExited)
+		}
+		largestWave, startingCount := 0, 0
+		for elapsed := time.Second; elapsed <= maxBackoff; elapsed += time.Second {
+			l.advanceTime(time.Second)
+			count := l.state.CountMachineStarts(0)
+			if count > 0 && elapsed < maxBackoff/2 {
+				t.Fatalf("%d retries after %v", count, elapsed)
+			}
+			largestWave, startingCount = max(largestWave, count-startingCount), count
+		}
+		if startingCount != instanceCount || isGroup && largestWave != instanceCount || !isGroup && largestWave > instanceCount/8 {
+			t.Errorf("with start_together %t, %d of %d instances have retried, %d of them in one second", isGroup, startingCount, instanceCount, largestWave)
+		}
+	}
+}
