@@ -6,7 +6,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/plan"
 )
 
 // StableReadiness is how long an instance must be ready before its attempt has succeeded. An exit
@@ -65,17 +64,4 @@ func (s *State) resetFailures(id region.InstanceID) {
 	}
 	instance.Failures = 0
 	s.setInstance(id, instance)
-}
-
-// applyRestartRequest stops an instance that has been unready for its unready_timeout. The machine
-// repeats a request that has no effect, so the ledger stores nothing but the order.
-func (s *State) applyRestartRequest(id region.InstanceID) {
-	placement, phase := s.GetPlacement(id), s.GetInstance(id).Phase
-	canRestart := !s.isStandby && !s.isPaused && !placement.IsRemoved && !s.GetInstance(id).IsHeld() &&
-		s.machines[placement.Machine].Owner == OwnerLumen && (s.plan.Services[placement.Service].Admission == plan.Admitted || !s.HasRules(Version3))
-	// An agent that ended before its report of the readiness had committed leaves the record in PhaseStarting.
-	isUnready := phase.IsUnready() || phase == region.PhaseStarting && s.HasRules(Version3)
-	if canRestart && isUnready && s.services[placement.Service].Stopping == 0 {
-		s.orderStop(id)
-	}
 }

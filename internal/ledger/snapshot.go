@@ -23,6 +23,7 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	copied.budgets, copied.waivers = slices.Clone(s.budgets), slices.Clone(s.waivers)
 	copied.durations, copied.unplannedCallers = slices.Clone(s.durations), maps.Clone(s.unplannedCallers)
 	copied.replacements, copied.preparations = maps.Clone(s.replacements), s.preparations.clone()
+	copied.unreadyRestarts = maps.Clone(s.unreadyRestarts)
 	copied.downtime.downtimes = slices.Clone(s.downtime.downtimes)
 	copied.stopRecords.instanceIndexes = slices.Clone(s.stopRecords.instanceIndexes)
 	copied.stopRecords.released = slices.Clone(s.stopRecords.released)
@@ -75,6 +76,7 @@ func (s *Snapshot) Encode() []byte {
 		AutomaticHandoverIndex: uint64(s.automaticHandoverIndex),
 		HasHandedOver:          s.hasHandedOver,
 		AttemptRecords:         s.encodeAttemptRecords(),
+		UnreadyRestarts:        s.encodeUnreadyRestarts(),
 		DisabledInferences:     uint32(s.disabledInferences),
 	})
 }
@@ -155,7 +157,12 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 	if err := decodeAttemptRecords(message.AttemptRecords, instances, replacements); err != nil {
 		return nil, err
 	}
+	unreadyRestarts, err := decodeUnreadyRestarts(message.UnreadyRestarts)
+	if err != nil {
+		return nil, err
+	}
 	return deriveState(compiled, records{
+		unreadyRestarts:        unreadyRestarts,
 		disabledInferences:     Inferences(message.DisabledInferences),
 		unplannedCallers:       unplannedCallers,
 		stopRecords:            decodeStopRecords(message.Stops),

@@ -86,6 +86,8 @@ type records struct {
 
 	unplannedCallers map[region.MachineID][]UnplannedCaller
 
+	unreadyRestarts map[region.ServiceID]unreadyRestart
+
 	replacements map[region.InstanceID]replacement
 	preparations preparationRecords
 	lowered      map[region.ServiceID]loweredMinReady // never modified, so copies may share it

@@ -1379,6 +1379,75 @@ func (x *AttemptRecord) GetAdvisoryPreemption() uint32 {
 	return 0
 }
 
+// The latest restart that the unready_timeout of a service has caused.
+type UnreadyRestart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Instance      uint32                 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	Generation    uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Deadline      int64                  `protobuf:"varint,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreadyRestart) Reset() {
+	*x = UnreadyRestart{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreadyRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreadyRestart) ProtoMessage() {}
+
+func (x *UnreadyRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreadyRestart.ProtoReflect.Descriptor instead.
+func (*UnreadyRestart) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnreadyRestart) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *UnreadyRestart) GetInstance() uint32 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *UnreadyRestart) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *UnreadyRestart) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 type ReplacementCommands struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Retirements []uint32               `protobuf:"fixed32,1,rep,packed,name=retirements,proto3" json:"retirements,omitempty"`
@@ -1393,7 +1462,7 @@ type ReplacementCommands struct {
 
 func (x *ReplacementCommands) Reset() {
 	*x = ReplacementCommands{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1474,7 @@ func (x *ReplacementCommands) String() string {
 func (*ReplacementCommands) ProtoMessage() {}
 
 func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[15]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1487,7 @@ func (x *ReplacementCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementCommands.ProtoReflect.Descriptor instead.
 func (*ReplacementCommands) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplacementCommands) GetRetirements() []uint32 {
@@ -1474,7 +1543,7 @@ type ReplacementRecord struct {
 
 func (x *ReplacementRecord) Reset() {
 	*x = ReplacementRecord{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1555,7 @@ func (x *ReplacementRecord) String() string {
 func (*ReplacementRecord) ProtoMessage() {}
 
 func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[16]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1568,7 @@ func (x *ReplacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacementRecord.ProtoReflect.Descriptor instead.
 func (*ReplacementRecord) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplacementRecord) GetId() uint32 {
@@ -1579,7 +1648,7 @@ type PreparationRecords struct {
 
 func (x *PreparationRecords) Reset() {
 	*x = PreparationRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1660,7 @@ func (x *PreparationRecords) String() string {
 func (*PreparationRecords) ProtoMessage() {}
 
 func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[17]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1673,7 @@ func (x *PreparationRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationRecords.ProtoReflect.Descriptor instead.
 func (*PreparationRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PreparationRecords) GetStates() []byte {
@@ -1647,7 +1716,7 @@ type StartDurations struct {
 
 func (x *StartDurations) Reset() {
 	*x = StartDurations{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1728,7 @@ func (x *StartDurations) String() string {
 func (*StartDurations) ProtoMessage() {}
 
 func (x *StartDurations) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[18]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1741,7 @@ func (x *StartDurations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDurations.ProtoReflect.Descriptor instead.
 func (*StartDurations) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartDurations) GetServices() []uint32 {
@@ -1715,7 +1784,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1796,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[19]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1809,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1827,7 +1896,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1908,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1921,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1902,7 +1971,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1983,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1996,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -1975,6 +2044,7 @@ type LedgerSnapshot struct {
 	InstanceHolds          []byte                    `protobuf:"bytes,13,opt,name=instance_holds,json=instanceHolds,proto3" json:"instance_holds,omitempty"`
 	AttemptRecords         []*AttemptRecord          `protobuf:"bytes,91,rep,name=attempt_records,json=attemptRecords,proto3" json:"attempt_records,omitempty"` // only those that are not zero
 	DisabledInferences     uint32                    `protobuf:"varint,92,opt,name=disabled_inferences,json=disabledInferences,proto3" json:"disabled_inferences,omitempty"`
+	UnreadyRestarts        []*UnreadyRestart         `protobuf:"bytes,93,rep,name=unready_restarts,json=unreadyRestarts,proto3" json:"unready_restarts,omitempty"`
 	Events                 []*LedgerEvent            `protobuf:"bytes,14,rep,name=events,proto3" json:"events,omitempty"`
 	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby              bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
@@ -2002,7 +2072,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2084,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2097,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -2175,6 +2245,13 @@ func (x *LedgerSnapshot) GetDisabledInferences() uint32 {
 		return x.DisabledInferences
 	}
 	return 0
+}
+
+func (x *LedgerSnapshot) GetUnreadyRestarts() []*UnreadyRestart {
+	if x != nil {
+		return x.UnreadyRestarts
+	}
+	return nil
 }
 
 func (x *LedgerSnapshot) GetEvents() []*LedgerEvent {
@@ -2335,7 +2412,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2424,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2490,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2502,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2515,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2725,7 +2802,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\rR\binstance\x12#\n" +
 	"\rexcused_count\x18\x02 \x01(\rR\fexcusedCount\x12)\n" +
 	"\x10preemption_count\x18\x03 \x01(\rR\x0fpreemptionCount\x12/\n" +
-	"\x13advisory_preemption\x18\x04 \x01(\rR\x12advisoryPreemption\"\xba\x01\n" +
+	"\x13advisory_preemption\x18\x04 \x01(\rR\x12advisoryPreemption\"\x82\x01\n" +
+	"\x0eUnreadyRestart\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\rR\binstance\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x1a\n" +
+	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\"\xba\x01\n" +
 	"\x13ReplacementCommands\x12 \n" +
 	"\vretirements\x18\x01 \x03(\aR\vretirements\x12\x1f\n" +
 	"\vcreated_ids\x18\x02 \x03(\aR\n" +
@@ -2778,7 +2862,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xb1\x15\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xf6\x15\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2804,7 +2888,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\rlocal_waivers\x18\xd9\x02 \x03(\v2\x15.lumen.v1.LocalWaiverR\flocalWaivers\x12%\n" +
 	"\x0einstance_holds\x18\r \x01(\fR\rinstanceHolds\x12@\n" +
 	"\x0fattempt_records\x18[ \x03(\v2\x17.lumen.v1.AttemptRecordR\x0eattemptRecords\x12/\n" +
-	"\x13disabled_inferences\x18\\ \x01(\rR\x12disabledInferences\x12-\n" +
+	"\x13disabled_inferences\x18\\ \x01(\rR\x12disabledInferences\x12C\n" +
+	"\x10unready_restarts\x18] \x03(\v2\x18.lumen.v1.UnreadyRestartR\x0funreadyRestarts\x12-\n" +
 	"\x06events\x18\x0e \x03(\v2\x15.lumen.v1.LedgerEventR\x06events\x12\x1b\n" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
@@ -2871,7 +2956,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2888,26 +2973,27 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*AdvisoryPreemption)(nil),       // 12: lumen.v1.AdvisoryPreemption
 	(*Excuses)(nil),                  // 13: lumen.v1.Excuses
 	(*AttemptRecord)(nil),            // 14: lumen.v1.AttemptRecord
-	(*ReplacementCommands)(nil),      // 15: lumen.v1.ReplacementCommands
-	(*ReplacementRecord)(nil),        // 16: lumen.v1.ReplacementRecord
-	(*PreparationRecords)(nil),       // 17: lumen.v1.PreparationRecords
-	(*StartDurations)(nil),           // 18: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 19: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 20: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 21: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 22: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 23: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 24: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 25: lumen.v1.Control
-	(*TrustChange)(nil),              // 26: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 27: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 28: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 29: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 30: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 31: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 32: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 33: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 34: lumen.v1.LoweredMinReady
+	(*UnreadyRestart)(nil),           // 15: lumen.v1.UnreadyRestart
+	(*ReplacementCommands)(nil),      // 16: lumen.v1.ReplacementCommands
+	(*ReplacementRecord)(nil),        // 17: lumen.v1.ReplacementRecord
+	(*PreparationRecords)(nil),       // 18: lumen.v1.PreparationRecords
+	(*StartDurations)(nil),           // 19: lumen.v1.StartDurations
+	(*LedgerChronology)(nil),         // 20: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 21: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 22: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 23: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 24: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 25: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 26: lumen.v1.Control
+	(*TrustChange)(nil),              // 27: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 28: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 29: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 30: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 31: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 32: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 33: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 34: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 35: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -2916,46 +3002,47 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
-	25, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
-	18, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
+	26, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	19, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
 	6,  // 8: lumen.v1.LedgerBatch.observed_edges:type_name -> lumen.v1.ObservedEdge
 	6,  // 9: lumen.v1.LedgerBatch.dropped_edges:type_name -> lumen.v1.ObservedEdge
-	26, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	27, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	28, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	29, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	15, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	27, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	28, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	29, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	30, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	16, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
 	11, // 15: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
 	12, // 16: lumen.v1.LedgerBatch.advisory_preemptions:type_name -> lumen.v1.AdvisoryPreemption
 	13, // 17: lumen.v1.LedgerBatch.excuses:type_name -> lumen.v1.Excuses
 	8,  // 18: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
 	7,  // 19: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	23, // 20: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	20, // 21: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	21, // 22: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	24, // 23: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	24, // 20: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	21, // 21: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	22, // 22: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	25, // 23: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
 	4,  // 24: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
 	14, // 25: lumen.v1.LedgerSnapshot.attempt_records:type_name -> lumen.v1.AttemptRecord
-	30, // 26: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	19, // 27: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 28: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	18, // 29: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	6,  // 30: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
-	31, // 31: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	32, // 32: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	33, // 33: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	16, // 34: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	17, // 35: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	34, // 36: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	9,  // 37: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	9,  // 38: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	9,  // 39: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	10, // 40: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	15, // 26: lumen.v1.LedgerSnapshot.unready_restarts:type_name -> lumen.v1.UnreadyRestart
+	31, // 27: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	20, // 28: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 29: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	19, // 30: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	6,  // 31: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
+	32, // 32: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	33, // 33: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	34, // 34: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	17, // 35: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	18, // 36: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	35, // 37: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	9,  // 38: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	9,  // 39: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	9,  // 40: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	10, // 41: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -2973,7 +3060,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
