@@ -70,3 +70,7 @@ Real CPU time of `lumen simulate`, on a host of 32 cores that other work overloa
 | Full size, `region.yaml` with `edges,capacities`, `wait` for `hang` and no collapses: 150,000 concurrent starts, 8,037 simulated seconds, 16.7M events | 309, of which the model took 31 |
 
 The scheduler is what makes runs with errors slow. With about 6,500 starts behind a dependency whose probes fail, `listDuePreemptions` took 60% of 57 CPU seconds, and preempted nothing. The undisturbed region takes 10 s.
+
+A profile showed no single slow function: each search took about 5 ms to list the claims of every blocked start, and one ran each simulated second, although the dependency had no idle instance to make room for.
+The claims are now listed only when a candidate is tried, and a search that tried none is repeated after 10 s or the next entry. With `lumen generate --scale 0.1 --errors capacities --seed 3` and `--time-limit 3h`, the search fell from
+38.1 to 1.2 CPU seconds and the run from 49.8 to 9.9, with the same final state (one run each, without windows). The two changes were not measured apart.

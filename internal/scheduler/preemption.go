@@ -17,6 +17,8 @@ const (
 	// which keeps it below about a tenth of a core.
 	blockageInterval  = time.Second
 	blockageStepDelay = time.Microsecond
+	// idleBlockageInterval replaces blockageInterval after a search that had no instance to make room for, unless an entry follows.
+	idleBlockageInterval = 10 * time.Second
 	// repeatMargin is the time beyond its start_estimate before which a start that follows a preemption is
 	// not preempted again. A dependency that keeps dying then cannot keep interrupting a log replay.
 	repeatMargin = time.Minute
@@ -33,13 +35,14 @@ type preemption struct {
 	admissions      []admission  // of the last search
 	blockedPower    blockedPower // likewise
 	isOutdated      bool
-	nextTime        clock.Instant
+	nextTime        clock.Instant // of a search if isOutdated
+	repeatTime      clock.Instant // of one otherwise: while starts are blocked, time alone can permit a preemption
 }
 
 // newPreemption suspects only the machines with starts. A follower clears no suspicion, and must not search them all when it takes office.
 func newPreemption(state *ledger.State) preemption {
 	compiled := state.Plan()
-	p := preemption{startTimes: make([]clock.Instant, len(compiled.Instances)), suspectMachines: bitset.New(uint(len(compiled.Machines)))}
+	p := preemption{startTimes: make([]clock.Instant, len(compiled.Instances)), suspectMachines: bitset.New(uint(len(compiled.Machines))), repeatTime: clock.Never}
 	for id := range region.MachineID(len(compiled.Machines)) {
 		p.suspectMachines.SetTo(uint(id), state.CountMachineStarts(id) > 0)
 	}
@@ -48,7 +51,7 @@ func newPreemption(state *ledger.State) preemption {
 
 func (s *Scheduler) getPreemptionDeadline() clock.Instant {
 	if !s.preemption.isOutdated {
-		return clock.Never
+		return s.preemption.repeatTime
 	}
 	return s.preemption.nextTime
 }
@@ -70,8 +73,7 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 	}
 	blockages := s.state.NewBlockageCache()
 	blocked, stepCount := s.listBlockedStarts(blockages)
-	// While starts are blocked, time alone can permit a preemption.
-	p.isOutdated, p.admissions, p.blockedPower = len(blocked) > 0, nil, blockedPower{}
+	p.isOutdated, p.repeatTime, p.admissions, p.blockedPower = len(blocked) > 0, clock.Never, nil, blockedPower{}
 	s.updateOrderTimes(now, blocked)
 	if s.admitted != nil && len(blocked)+len(s.blockedStarts) > 0 {
 		s.requestUpdate(now.Add(minPassInterval), false)
@@ -82,6 +84,9 @@ func (s *Scheduler) listDuePreemptions(now clock.Instant) []ledger.Preemption {
 		p.blockedPower = selected.sumBlockedPower()
 		p.admissions, preemptions, stepCount = selected.admissions, selected.preemptions, stepCount+selected.stepCount
 		s.needsPass = s.needsPass || len(p.admissions) > 0
+		if selected.holders == nil && len(s.order.obstructing) == 0 {
+			p.isOutdated, p.repeatTime = false, now.Add(max(minPassInterval, s.speed.ToClock(idleBlockageInterval))+blockageStepDelay*time.Duration(stepCount))
+		}
 	}
 	p.nextTime = now.Add(max(minPassInterval, s.speed.ToClock(blockageInterval)) + blockageStepDelay*time.Duration(stepCount))
 	return preemptions

@@ -86,3 +86,19 @@ func TestOverdueMemberIsReleasedIfItsQuorumCannotFitBesideAHungStart(t *testing.
 	l.reportStarts("group", region.PhaseExited)
 	l.expectStarting(startCounts{"hung": 1, "other": 1})
 }
+
+func TestSearchIsRareWhileBlockedStartsWaitForARunningInstance(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, threeSerialMachines+`services:
+  - {name: base, start_watts: 600, machines: [m1]}
+  - {name: app, depends_on: [base], start_watts: 300, machines: [m2, m3]}`)
+	l.expectStarting(startCounts{"base": 1})
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{"app": 2})
+	l.reportInstance(0, region.PhaseUnready)
+	l.expectPreempting(0)
+	if delay := l.getPreemptionDeadline().Sub(l.now); delay < idleBlockageInterval/2 || delay > idleBlockageInterval {
+		t.Errorf("the next search is due in %v, expected up to %v", delay, idleBlockageInterval)
+	}
+	l.reportInstance(0, region.PhaseExitedAfterReady)
+	l.expectPreempting(1)
+}

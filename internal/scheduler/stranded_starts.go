@@ -14,6 +14,7 @@ func (v *selection) preemptStrandedStarts() {
 	if v.timelyCount > 0 || len(v.preemptions) > 0 || !slices.ContainsFunc(v.starts, v.isStranded) {
 		return
 	}
+	v.takesOnlyStranded = true
 	for resource, holders := range v.holders {
 		v.holders[resource] = slices.DeleteFunc(holders, func(held holder) bool { return !v.isStranded(held.blockedStart) })
 	}
@@ -59,6 +60,10 @@ func (v *selection) preemptForService(service region.ServiceID) {
 
 // preemptSibling stops a stranded start of a need's own service if a candidate then fits. No claim covers that service's max_starts or share.
 func (v *selection) preemptSibling(n *need) (hasPreempted bool) {
+	if len(n.candidates) == 0 {
+		return false
+	}
+	v.addBlockedStarts()
 	index := slices.IndexFunc(v.starts, func(start *blockedStart) bool {
 		return v.plan.GetServiceID(start.instance) == n.service && v.isStranded(start) && v.mayPreempt(v.now, start.instance)
 	})

@@ -26,6 +26,7 @@ func (v *selection) getShortfall(t *trial, needed claim) int64 {
 
 // tryCandidate adds an instance to a trial if it fits, with further victims if allowsVictims.
 func (v *selection) tryCandidate(t *trial, id region.InstanceID, allowsVictims bool) (fits bool) {
+	v.addBlockedStarts()
 	claims, firstIndex := v.listFullClaims(id), len(t.victims)
 	isLacking := func(needed claim) bool { return v.getShortfall(t, needed) > 0 }
 	v.stepCount += len(claims)

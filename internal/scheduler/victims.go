@@ -16,11 +16,13 @@ type selection struct {
 	*needGraph
 	stepLimit int
 	// adjustments, added to shares.stuck, give what stays held once all starts that can finish have done so.
-	adjustments   map[resourceID]int64
-	holders       map[resourceID][]holder // of the blocked starts that may be stopped, newest first
-	admissions    []admission
-	admittedCount int // of the needs
-	preemptions   []ledger.Preemption
+	adjustments map[resourceID]int64
+	// holders has the blocked starts that may be stopped, newest first. It is nil until a candidate is tried.
+	holders           map[resourceID][]holder
+	takesOnlyStranded bool // other starts are no holders
+	admissions        []admission
+	admittedCount     int // of the needs
+	preemptions       []ledger.Preemption
 }
 
 // holder is a blocked start with what its exit releases of one resource.
@@ -33,13 +35,9 @@ type holder struct {
 type admission []region.InstanceID
 
 func (g *needGraph) selectVictims() *selection {
-	v := &selection{needGraph: g, stepLimit: g.stepCount + maxSelectionSteps, adjustments: map[resourceID]int64{}, holders: map[resourceID][]holder{}}
-	slices.SortFunc(g.starts, func(a, b *blockedStart) int {
-		return cmp.Or(cmp.Compare(g.getStartTime(b.instance), g.getStartTime(a.instance)), cmp.Compare(b.instance, a.instance))
-	})
-	v.adjustForReplacements()
+	v := &selection{needGraph: g, stepLimit: g.stepCount + maxSelectionSteps, adjustments: map[resourceID]int64{}}
 	for _, start := range g.starts {
-		v.addBlockedStart(start)
+		start.isVictim = v.isExiting(v.now, start.instance)
 	}
 	for _, n := range g.needs {
 		if n.isUnderway {
@@ -76,15 +74,30 @@ func (v *selection) listFullClaims(id region.InstanceID) []claim {
 	return claims
 }
 
+// addBlockedStarts precedes each use of adjustments or holders. It takes most of the time of a selection, and none is
+// needed while the starts wait for instances that run, as in a collapse.
+func (v *selection) addBlockedStarts() {
+	if v.holders != nil {
+		return
+	}
+	v.holders = map[resourceID][]holder{}
+	slices.SortFunc(v.starts, func(a, b *blockedStart) int {
+		return cmp.Or(cmp.Compare(v.getStartTime(b.instance), v.getStartTime(a.instance)), cmp.Compare(b.instance, a.instance))
+	})
+	v.adjustForReplacements()
+	for _, start := range v.starts {
+		v.addBlockedStart(start)
+	}
+}
+
 func (v *selection) addBlockedStart(start *blockedStart) {
 	id := start.instance
 	if !v.getCondition(v.now, id).isOverdue {
 		v.adjustSurge(id, +1)
 	}
-	start.isVictim = v.isExiting(v.now, id)
 	if start.isVictim {
 		v.adjustFully(v.adjustments, id, -1)
-	} else if v.mayPreempt(v.now, id) {
+	} else if v.mayPreempt(v.now, id) && (!v.takesOnlyStranded || v.isStranded(start)) {
 		for _, held := range v.listFullClaims(id) {
 			v.holders[held.resource] = append(v.holders[held.resource], holder{start, held.amount})
 		}
@@ -221,6 +234,7 @@ func (v *selection) exceedsServiceLimits(n *need) bool {
 // releaseMembers stops the members of a quorum that cannot fit, which would otherwise keep their capacity
 // from other services permanently. If that may yet change, needsOverdue gives it the time to.
 func (v *selection) releaseMembers(n *need, needsOverdue bool) {
+	v.addBlockedStarts()
 	var victims []*blockedStart
 	for _, start := range n.waiters {
 		if v.plan.GetServiceID(start.instance) == n.service && !start.isVictim && !start.isRecovering &&
