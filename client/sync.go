@@ -63,6 +63,8 @@ type SyncChange struct {
 	RemovalWindowSeconds float64 `json:"removal_window_seconds"`
 	// IsSourceEmpty says that the scheduler lists no node or no workload. Any removal is then held.
 	IsSourceEmpty bool `json:"is_source_empty,omitempty"`
+	// RemovedStayOff attests that each removed machine that is silent stays off, which frees its idle_watts.
+	RemovedStayOff bool `json:"removed_stay_off,omitempty"`
 }
 
 // AddressConflict says that a change gives machines the addresses of removed ones whose instances may still run.

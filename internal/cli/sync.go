@@ -49,6 +49,7 @@ func newSyncKubernetesCommand(watch WatchKubernetes) *cobra.Command {
 	flags.StringVar(&options.NamespaceSelector, "namespace-selector", "lumen.example/gated=true", "label `selector` of the namespaces whose pods run lumen wait; '' selects all")
 	flags.DurationVar(&config.Interval, "interval", 30*time.Second, "least `time` between two changes, and the time between two confirmations of the plan")
 	flags.DurationVar(&config.RemovalWindow, "removal-window", time.Hour, "`time` within which small removals count as one")
+	flags.BoolVar(&config.RemovedStayOff, "removed-stay-off", false, "attest that a deleted node whose agent is silent stays off, which frees its idle_watts")
 	addLabelFlags(flags, &options.Options)
 	directories, logging := addProvisionFlags(command), daemon.AddLogFlags(command)
 	return connectOperator(command, func(operator *client.Operator, _ []string) error {

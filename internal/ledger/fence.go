@@ -45,9 +45,7 @@ func (s *State) fenceMachine(id region.MachineID) {
 }
 
 func (s *State) setFenced(id region.MachineID, isFenced bool) {
-	s.updateMachine(id, func(machine *Machine) {
-		machine.IsFenced, machine.MayBeLate, machine.IsDecommissioned = isFenced, false, false
-	})
+	s.updateMachine(id, func(machine *Machine) { machine.IsFenced, machine.MayBeLate = isFenced, false })
 	s.changes.Fences = append(s.changes.Fences, id)
 	s.changes.Assignments = append(s.changes.Assignments, id)
 }

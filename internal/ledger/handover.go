@@ -322,7 +322,7 @@ func (s *State) mayStartAtBoot(id region.InstanceID) bool {
 // Only an operator can attest that for one with mayStartAtBoot.
 func (s *State) IsInstanceFenced(id region.InstanceID) bool {
 	machine := &s.machines[s.plan.Instances[id].Machine]
-	return machine.IsFenced && !machine.IsDecommissioned && (!machine.MayBeLate || !s.mayStartAtBoot(id))
+	return machine.IsFenced && (!machine.MayBeLate || !s.mayStartAtBoot(id))
 }
 
 // isChargedAsDeclared reports whether an instance of the machine is charged its run_watts in place of a grant's watts.

@@ -35,8 +35,6 @@ type Machine struct {
 	IsFenced bool
 	// MayBeLate means that only the fence agent has, so nobody has given the machine up.
 	MayBeLate bool
-	// IsDecommissioned means that it was fenced only for its silence as a removed machine, which permits no replacement (P3).
-	IsDecommissioned bool
 	// StaysOff means that an operator has attested that a fenced machine will not power on. Its idle_watts are not charged.
 	StaysOff bool
 	// IsUnpowered means that a shared feed shows it to have lost power. Its grants stay open, and are not charged.

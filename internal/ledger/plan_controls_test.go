@@ -7,7 +7,6 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/plan/target"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -92,7 +91,7 @@ func TestRecoveryDoesNotChargeARevokedMachine(t *testing.T) {
 	l := newRunningLedger(t, formatMachines(2))
 	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
 		successor.Declare(regiontest.CompilePlan(t, formatMachines(1)), true)
-		successor.RevokeMachines(l.IsMachineIdle, l.ready.IsConfirmed)
+		successor.RevokeMachines(l.IsMachineIdle, l.MayBeOn)
 	}), "")
 	l.State = deriveState(l.plan, NewRecoverySnapshot(l.plan, 1, l.budgets).records)
 	l.expectDraw(0, 10)
@@ -106,8 +105,12 @@ func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
 	l.applyWithReuse(formatMachines(1))
 	l.expectDraw(0, 501)
 	l.applyBatch(Batch{Reports: []Report{exit}, Suspensions: []region.MachineID{m2}})
+	l.submitControl(ActionStayOff, "m2")
 	l.applyWithReuse(formatMachines(1))
 	l.expectDraw(0, 0)
+	if !l.plan.IsRevoked(m2) {
+		t.Error("IsRevoked(m2) = false after stay-off and a plan change")
+	}
 }
 
 // AP16, G5
@@ -120,7 +123,12 @@ services: [{name: db, machines: [m1]}]`, version)
 	l := newRunningLedger(t, formatVersion(1))
 	for version := 2; version < 10; version++ {
 		l.applyWithReuse(formatVersion(version))
-		l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
+		for id, machine := range l.plan.Machines {
+			if machine.IsRemoved && !machine.IsRevoked {
+				l.suspendMachines(0, region.MachineID(id))
+				l.submitControl(ActionStayOff, machine.Name)
+			}
+		}
 	}
 	l.expectDraw(0, 500)
 	if name := l.plan.Machines[m2].Name; name == "node1" {
@@ -132,31 +140,14 @@ services: [{name: db, machines: [m1]}]`, version)
 func TestRemovedMachineKeepsItsIdleWattsWhileItIsOn(t *testing.T) {
 	l := newRunningLedger(t, strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1))
 	l.applyWithReuse(formatMachines(1))
-	evidence := PowerEvidence{Decommissioned: []region.MachineID{m2}}
-	l.applyBatch(Batch{PowerEvidence: evidence})
 	l.expectDraw(0, 500)
-	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
-	l.expectDraw(0, 500)
-	l.applyBatch(Batch{PowerEvidence: evidence})
+	l.suspendMachines(0, m2)
+	l.applyWithReuse(formatMachines(1))
+	l.expectDraw(0, 500) // it may only be cut off
+	l.submitControl(ActionStayOff, "m2")
 	l.expectDraw(0, 0)
 	l.rebootMachines(m2)
 	l.expectDraw(0, 500)
-}
-
-// P3
-func TestDecommissioningFencesNoInstanceOfAMachineThatIsDeclaredAgain(t *testing.T) {
-	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
-	l := newRunningLedger(t, body)
-	l.applyWithReuse(formatMachines(1))
-	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}})
-	l.applyBatch(Batch{PowerEvidence: PowerEvidence{Decommissioned: []region.MachineID{m2}}})
-	l.applyWithReuse(body)
-	id := l.plan.Machines[m2].Instances[0]
-	wasFenced := l.IsInstanceFenced(id)
-	l.applyBatch(Batch{Controls: []Control{{Action: ActionFence, Target: target.Target{Kind: target.Machine, ID: uint32(m2)}, ObservedIndex: l.Index()}}})
-	if wasFenced || !l.IsInstanceFenced(id) {
-		t.Errorf("IsInstanceFenced = %t and then %t, expected true only after lumen fence", wasFenced, l.IsInstanceFenced(id))
-	}
 }
 
 func TestRenamedMachineIsChargedOnce(t *testing.T) {

@@ -49,7 +49,7 @@ func (l testLedger) applyWithReuse(body string) {
 		successor.ReclaimMachines(l.IsMachineUnused)
 		successor.ReclaimDomains(l.IsDomainUnused)
 		successor.Declare(regiontest.CompilePlan(l.t, body), true)
-		successor.RevokeMachines(l.IsMachineIdle, l.ready.IsConfirmed)
+		successor.RevokeMachines(l.IsMachineIdle, l.MayBeOn)
 	}), "")
 }
 

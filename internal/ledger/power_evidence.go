@@ -21,8 +21,6 @@ type PowerEvidence struct {
 	OffReadings []OffReading
 	// FeedOutages are domains with shared_feed. It takes effect for the machines of ListUnpoweredMachines.
 	FeedOutages []region.DomainID
-	// Decommissioned are lost machines with AwaitsDecommissioning. They are taken to stay off.
-	Decommissioned []region.MachineID
 }
 
 // OffReading says that the fence agent, started after the entry at ObservedIndex, read a machine or a domain as off.
@@ -32,7 +30,7 @@ type OffReading struct {
 }
 
 func (e *PowerEvidence) count() int {
-	return len(e.OffReadings) + len(e.FeedOutages) + len(e.Decommissioned)
+	return len(e.OffReadings) + len(e.FeedOutages)
 }
 
 func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
@@ -40,20 +38,6 @@ func (s *State) applyPowerEvidence(evidence *PowerEvidence) {
 	for _, domain := range evidence.FeedOutages {
 		s.applyFeedOutage(domain)
 	}
-	for _, id := range evidence.Decommissioned {
-		if s.AwaitsDecommissioning(id) {
-			wasFenced := s.machines[id].IsFenced
-			s.applyStayOff(&Control{Target: target.Target{Kind: target.Machine, ID: uint32(id)}})
-			s.updateMachine(id, func(machine *Machine) { machine.IsDecommissioned = !wasFenced })
-		}
-	}
-}
-
-// AwaitsDecommissioning reports whether a removed machine is silent, and is charged for nothing but its idle_watts.
-// It is not revoked, so its return charges them again.
-func (s *State) AwaitsDecommissioning(id region.MachineID) bool {
-	declared, machine := &s.plan.Machines[id], &s.machines[id]
-	return s.HasRules(Version4) && declared.IsRemoved && declared.IdleWatts > 0 && !machine.Status.IsConfirmed() && !machine.StaysOff && s.IsMachineIdle(id)
 }
 
 // applyOffReadings records one event for all, so that a dark hall does not displace the operators' events.
@@ -92,8 +76,6 @@ func (e *PowerEvidence) encode() *lumenpb.PowerEvidence {
 			return &lumenpb.PowerEvidence_OffReading{TargetKind: uint32(reading.Target.Kind), TargetId: reading.Target.ID, ObservedIndex: uint64(reading.ObservedIndex)}
 		}),
 		FeedOutages: column.Convert[uint32](e.FeedOutages),
-
-		DecommissionedMachines: column.Convert[uint32](e.Decommissioned),
 	}
 }
 
@@ -103,14 +85,11 @@ func decodePowerEvidence(compiled *plan.Plan, message *lumenpb.PowerEvidence) (P
 			return OffReading{target.Target{Kind: target.Kind(reading.TargetKind), ID: reading.TargetId}, region.LedgerIndex(reading.ObservedIndex)}
 		}),
 		FeedOutages: column.Convert[region.DomainID](message.GetFeedOutages()),
-
-		Decommissioned: column.Convert[region.MachineID](message.GetDecommissionedMachines()),
 	}
 	isOutsidePlan := func(reading OffReading) bool {
 		return !Control{Action: ActionFence, Target: reading.Target}.isWithin(compiled)
 	}
-	if slices.ContainsFunc(evidence.OffReadings, isOutsidePlan) || !column.AreBelow(message.GetFeedOutages(), len(compiled.Domains)) ||
-		!column.AreBelow(message.GetDecommissionedMachines(), len(compiled.Machines)) {
+	if slices.ContainsFunc(evidence.OffReadings, isOutsidePlan) || !column.AreBelow(message.GetFeedOutages(), len(compiled.Domains)) {
 		return evidence, errOutsidePlan
 	}
 	return evidence, nil

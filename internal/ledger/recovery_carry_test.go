@@ -24,7 +24,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 		reflect.TypeFor[Machine](): {
 			"carried":                            "BootID BootIndex Owner",
 			"replaced by a pause":                "stopIndex",
-			"may be outdated and permits starts": "IsFenced MayBeLate IsDecommissioned StaysOff",
+			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff",
 			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce rebootLoop",
 			"ends with standby":                  "GateSurge",
 			"reported after the registration":    "IsAtGate",

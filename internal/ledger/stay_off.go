@@ -16,6 +16,9 @@ func (s *State) GetIdleDraw(domain region.DomainID) region.Milliwatts {
 	return s.plan.Domains[domain].IdleWatts - s.usage.freedIdle[domain]
 }
 
+// MayBeOn reports whether nobody has attested that a machine stays off. Silence does not show it, also after a removal (P2).
+func (s *State) MayBeOn(id region.MachineID) bool { return !s.machines[id].StaysOff }
+
 // freeIdleWatts subtracts (sign +1) or charges again (sign -1) the idle_watts of a machine.
 func (u *usage) freeIdleWatts(machine region.MachineID, sign int) {
 	watts := u.plan.Machines[machine].IdleWatts * region.Milliwatts(sign)

@@ -898,12 +898,11 @@ func (x *GateCommands) GetOpenings() []uint32 {
 }
 
 type PowerEvidence struct {
-	state                  protoimpl.MessageState      `protogen:"open.v1"`
-	OffReadings            []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
-	FeedOutages            []uint32                    `protobuf:"varint,2,rep,packed,name=feed_outages,json=feedOutages,proto3" json:"feed_outages,omitempty"`
-	DecommissionedMachines []uint32                    `protobuf:"varint,3,rep,packed,name=decommissioned_machines,json=decommissionedMachines,proto3" json:"decommissioned_machines,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	OffReadings   []*PowerEvidence_OffReading `protobuf:"bytes,1,rep,name=off_readings,json=offReadings,proto3" json:"off_readings,omitempty"`
+	FeedOutages   []uint32                    `protobuf:"varint,2,rep,packed,name=feed_outages,json=feedOutages,proto3" json:"feed_outages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PowerEvidence) Reset() {
@@ -946,13 +945,6 @@ func (x *PowerEvidence) GetOffReadings() []*PowerEvidence_OffReading {
 func (x *PowerEvidence) GetFeedOutages() []uint32 {
 	if x != nil {
 		return x.FeedOutages
-	}
-	return nil
-}
-
-func (x *PowerEvidence) GetDecommissionedMachines() []uint32 {
-	if x != nil {
-		return x.DecommissionedMachines
 	}
 	return nil
 }
@@ -2475,7 +2467,6 @@ type LedgerSnapshot_Machine struct {
 	Owner               uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	IsAtGate            bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
 	MayBeLate           bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
-	IsDecommissioned    bool                   `protobuf:"varint,157,opt,name=is_decommissioned,json=isDecommissioned,proto3" json:"is_decommissioned,omitempty"`
 	StaysOff            bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
 	IsUnpowered         bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
 	PresentBoot         *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
@@ -2598,13 +2589,6 @@ func (x *LedgerSnapshot_Machine) GetIsAtGate() bool {
 func (x *LedgerSnapshot_Machine) GetMayBeLate() bool {
 	if x != nil {
 		return x.MayBeLate
-	}
-	return false
-}
-
-func (x *LedgerSnapshot_Machine) GetIsDecommissioned() bool {
-	if x != nil {
-		return x.IsDecommissioned
 	}
 	return false
 }
@@ -2757,11 +2741,10 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\fGateCommands\x12%\n" +
 	"\x0esurge_machines\x18\x01 \x03(\rR\rsurgeMachines\x12)\n" +
 	"\x10surge_milliwatts\x18\x02 \x03(\x03R\x0fsurgeMilliwatts\x12\x1a\n" +
-	"\bopenings\x18\x03 \x03(\rR\bopenings\"\xa5\x02\n" +
+	"\bopenings\x18\x03 \x03(\rR\bopenings\"\xec\x01\n" +
 	"\rPowerEvidence\x12E\n" +
 	"\foff_readings\x18\x01 \x03(\v2\".lumen.v1.PowerEvidence.OffReadingR\voffReadings\x12!\n" +
-	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x127\n" +
-	"\x17decommissioned_machines\x18\x03 \x03(\rR\x16decommissionedMachines\x1aq\n" +
+	"\ffeed_outages\x18\x02 \x03(\rR\vfeedOutages\x1aq\n" +
 	"\n" +
 	"OffReading\x12\x1f\n" +
 	"\vtarget_kind\x18\x01 \x01(\rR\n" +
@@ -2862,7 +2845,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xf6\x15\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc8\x15\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2915,7 +2898,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xac\x06\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xfe\x05\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -2931,8 +2914,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	" \x01(\rR\x05owner\x12\x1c\n" +
 	"\n" +
 	"is_at_gate\x18\v \x01(\bR\bisAtGate\x12\x1f\n" +
-	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12,\n" +
-	"\x11is_decommissioned\x18\x9d\x01 \x01(\bR\x10isDecommissioned\x12\x1c\n" +
+	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1c\n" +
 	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +

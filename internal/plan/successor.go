@@ -89,9 +89,8 @@ func (s *Successor) NoteLaunchChange(service region.ServiceID) {
 }
 
 // RevokeMachines revokes each removed machine for which isIdle is true. The others may be on, and keep their idle_watts (P2).
-// So does one for which isHeard is true, because nothing would show when a revoked machine is off, unless a declared machine
-// has its address and so stands for its host.
-func (s *Successor) RevokeMachines(isIdle, isHeard func(region.MachineID) bool) {
+// So does one for which mayBeOn is true, unless a declared machine has its address and so stands for its host.
+func (s *Successor) RevokeMachines(isIdle, mayBeOn func(region.MachineID) bool) {
 	declaredAddresses := sync.OnceValue(func() map[netip.Addr]bool {
 		addresses := map[netip.Addr]bool{}
 		for _, machine := range s.next.Machines {
@@ -101,7 +100,7 @@ func (s *Successor) RevokeMachines(isIdle, isHeard func(region.MachineID) bool) 
 	})
 	for id := range region.MachineID(len(s.next.Machines)) {
 		machine := &s.next.Machines[id]
-		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(id) && (machine.IdleWatts == 0 || !isHeard(id) || declaredAddresses()[machine.Address]))
+		machine.IsRevoked = machine.IsRemoved && (machine.IsRevoked || isIdle(id) && (machine.IdleWatts == 0 || !mayBeOn(id) || declaredAddresses()[machine.Address]))
 		if machine.IsRevoked {
 			machine.IdleWatts = 0
 		}

@@ -3,5 +3,5 @@
 - **Found by:** a model testing plan changes.
 - **Symptom:** A start exceeded the budget.
 - **Cause:** The removal set them to 0.
-- **Fix:** They stay until the machine is revoked. One without grants [keeps them while it is heard](reading-idle-watts-of-revoked-machine.md).
+- **Fix:** They stay until the machine is revoked. One without grants [keeps them until `lumen stay-off`](reading-idle-watts-of-revoked-machine.md).
 - **Test:** `TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked`; script plans/18.

@@ -43,8 +43,9 @@ type Config struct {
 	Reason string
 	// Interval is the time between two confirmations, and the least time between two changes that the source causes.
 	Interval time.Duration
-	// RemovalWindow is as in client.SyncChange.
-	RemovalWindow time.Duration
+	// RemovalWindow and RemovedStayOff are as in client.SyncChange.
+	RemovalWindow  time.Duration
+	RemovedStayOff bool
 	// ChangeTimeout bounds the wait for one plan change.
 	ChangeTimeout time.Duration
 	// WriteDirectory writes the data directory of a machine that is new, or has a new address.
@@ -168,6 +169,7 @@ func (s *syncer) applySource(ctx context.Context, known restrictions) error {
 
 func (s *syncer) sendChange(ctx context.Context, change client.PlanChange, startTime time.Time) error {
 	change.Reason, change.BaseVersion, change.Sync.RemovalWindowSeconds = s.Reason, s.activeVersion, s.RemovalWindow.Seconds()
+	change.Sync.RemovedStayOff = s.RemovedStayOff
 	buildDuration := time.Since(startTime)
 	result, err := s.Operator.ChangePlan(ctx, change)
 	if err != nil {

@@ -69,11 +69,6 @@ func (c *Coordinator) fillEvidence(now clock.Instant, batch *ledger.Batch) {
 		c.scheduler.PostponeYield(now)
 	}
 	e.answered = nil
-	for id := range c.scheduler.ListLostMachines() {
-		if c.state.AwaitsDecommissioning(id) {
-			batch.PowerEvidence.Decommissioned = append(batch.PowerEvidence.Decommissioned, id)
-		}
-	}
 	if lostCount := c.scheduler.CountLostMachines(); !e.isFeedJudged || lostCount != e.judgedLostCount {
 		e.isFeedJudged, e.judgedLostCount, batch.PowerEvidence.FeedOutages = true, lostCount, c.listFeedOutages()
 	}

@@ -56,7 +56,8 @@ func TestFenceAgentIsAskedOnlyAboutWhatHoldsSomethingUp(t *testing.T) {
 	}
 }
 
-func TestLostRemovedMachineFreesItsIdleWatts(t *testing.T) {
+// P2
+func TestLostRemovedMachineKeepsItsIdleWatts(t *testing.T) {
 	const declared = "  replace_after: 20s\ndomains: [{name: site, budget_watts: 100}]\nservices: []\nmachines:\n- {name: m1, address: 127.1.0.1, domain: site}\n"
 	state := ledger.NewState(regiontest.CompilePlan(t, declared+"- {name: m2, address: 127.1.0.2, domain: site, idle_watts: 50}"))
 	successor := plan.NewSuccessor(state.Plan(), 1)
@@ -76,6 +77,5 @@ func TestLostRemovedMachineFreesItsIdleWatts(t *testing.T) {
 		}
 	}
 	expectDraw(50, time.Minute, m1, m2)
-	expectDraw(50, 20*time.Second, m1)
-	expectDraw(0, 10*time.Second, m1)
+	expectDraw(50, time.Minute, m1)
 }

@@ -54,19 +54,22 @@ func checkPlacement(state *ledger.State) client.Check {
 	}.buildCheck(findings)
 }
 
-// checkRemovedMachines finds the power that only a fence frees.
+// checkRemovedMachines finds the power that only an operator frees.
 func checkRemovedMachines(state *ledger.State) client.Check {
 	compiled := state.Plan()
 	var findings []string
 	for id := range region.MachineID(len(compiled.Machines)) {
 		machine := &compiled.Machines[id]
-		if !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed() || state.IsMachineIdle(id) {
-			continue
+		switch {
+		case !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed():
+		case machine.IdleWatts > 0 && state.MayBeOn(id):
+			findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen stay-off machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)+machine.IdleWatts))
+		case !state.IsMachineIdle(id):
+			findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)))
 		}
-		findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)))
 	}
 	return rule{
-		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and their grants still hold power",
+		"removed_machines", "no removed machine is both silent and charged", "removed machines are silent, and still hold power",
 		"Make sure that each is powered off, and then run its command.",
 	}.buildCheck(findings)
 }

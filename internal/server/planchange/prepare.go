@@ -170,7 +170,11 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 			b.successor.NoteLaunchChange(service)
 		}
 	}
-	b.successor.RevokeMachines(b.State.IsMachineIdle, b.State.ReadySet().IsConfirmed)
+	mayBeOn := b.State.MayBeOn
+	if request.Sync != nil && request.Sync.RemovedStayOff {
+		mayBeOn = b.State.ReadySet().IsConfirmed
+	}
+	b.successor.RevokeMachines(b.State.IsMachineIdle, mayBeOn)
 	if next, err = b.successor.Build(); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (b *builder) listWarnings(next *plan.Plan, request *client.PlanChange) (war
 		warn("removed instances keep running, with their power and ports, unless you pass --stop-removed", running)
 	}
 	warn("removed instances on silent machines keep their power until lumen fence names", b.listSilentOrigins(next))
-	warn("removed machines keep their idle_watts and their certificates while they are heard; power off", b.listRemovedLiveMachines(next))
+	warn("removed machines keep their idle_watts and their certificates until they are off and lumen stay-off names", b.listChargedRemovedMachines(next))
 	if request.Manifest != nil {
 		moves := column.Map(next.Moves, func(move plan.Move) string { return formatMove(next, move) })
 		warn("lumen move overrides the manifest until you update it or pass --revert-moves", moves)
@@ -121,9 +121,9 @@ func (b *builder) listReaddressedMachines(next *plan.Plan) (names []string) {
 	return names
 }
 
-func (b *builder) listRemovedLiveMachines(next *plan.Plan) (names []string) {
+func (b *builder) listChargedRemovedMachines(next *plan.Plan) (names []string) {
 	for id := range region.MachineID(len(b.Active.Plan.Machines)) {
-		if machine := &next.Machines[id]; machine.IdleWatts > 0 && machine.IsRemoved && b.State.GetMachine(id).Status.IsConfirmed() {
+		if machine := &next.Machines[id]; machine.IdleWatts > 0 && machine.IsRemoved && b.State.MayBeOn(id) {
 			names = append(names, machine.Name)
 		}
 	}

@@ -54,7 +54,7 @@ func (s *simulation) requestPlanChange(n *node) {
 		successor.KeepLegacyFormat()
 	}
 	name := s.drawPlanChange(successor, active)
-	successor.RevokeMachines(n.getState().IsMachineIdle, n.getState().ReadySet().IsConfirmed)
+	successor.RevokeMachines(n.getState().IsMachineIdle, n.getState().MayBeOn)
 	next, err := successor.Build()
 	if err != nil && !active.HasUIDs() { // the change needs UIDs
 		return
