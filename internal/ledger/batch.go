@@ -124,6 +124,8 @@ type Changes struct {
 
 	hasReboot bool // a machine registered with a new boot ID
 	hasLoss   bool // a confirmed machine was suspended
+	// hasReachedOrder is set if noteReachedOrder has added one.
+	hasReachedOrder bool
 }
 
 func (c *Changes) reset() {
@@ -188,7 +190,7 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.applyControl(&batch.Controls[i])
 	}
 	s.applyPowerEvidence(&batch.PowerEvidence)
-	if len(s.changes.Fences) > 0 {
+	if len(s.changes.Fences) > 0 || s.HasRules(Version4) && len(batch.PowerEvidence.FeedOutages) > 0 {
 		s.expireStops()
 	}
 	for _, change := range batch.TrustChanges {

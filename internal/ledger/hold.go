@@ -146,6 +146,7 @@ func (s *State) applyStop(control *Control) {
 	if s.isStandby {
 		s.applyArm(control)
 	}
+	s.pruneReachedOrders()
 	for id := range s.ListControlled(control) {
 		s.holdInstance(id)
 		s.releasePower(id, control.ReleasesPower)

@@ -8,14 +8,6 @@ import (
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
-func TestKnownOutageEndsTheStopOfAPartitionedMachine(t *testing.T) {
-	l := newRunningLedger(t, lifetimeRegion)
-	l.submitControl(ActionStop, "db/2")
-	l.beginColdTerm()
-	l.rebootMachines(0, 1, 3, 4)
-	testsupport.ExpectKnownIssue(t, !l.getRecord("db/2").IsHeld(), "the stop of db/2 has ended, although m3 is only silent")
-}
-
 // applyWithoutRemovedEdges activates services in a plan that lacks removed_edges, as those of fef1084 do.
 func (l testLedger) applyWithoutRemovedEdges(services string) {
 	l.t.Helper()

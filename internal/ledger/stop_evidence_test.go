@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lumen.example/lumen.git/internal/base/region"
 )
 
 func TestSecondElectionDoesNotHideAnOutage(t *testing.T) {
@@ -127,4 +129,50 @@ func TestControlsOutlastALedgerRestartUntilASurvivorReboots(t *testing.T) {
 		l.rebootMachines(2, 3)
 		requireControls("after all machines have returned", !hasPowerCut)
 	}
+}
+
+func TestOutageEndsAStopOnASilentMachineOnlyIfItHasReachedTheOrder(t *testing.T) {
+	for name, test := range map[string]struct{ stopped, expected string }{
+		"an instance":               {"db/2", "db/2"},
+		"a machine":                 {"m3", "db/2"},
+		"a service":                 {"db", ""},
+		"the region":                {"region", ""},
+		"an instance in the region": {"region db/2", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newRunningLedger(t, lifetimeRegion)
+			for stopped := range strings.FieldsSeq(test.stopped) {
+				l.submitControl(ActionStop, stopped)
+			}
+			l.beginColdTerm()
+			l.rebootMachines(0, 1, 3, 4)
+			l.expectStopHolds(test.expected)
+			l.submitControl(ActionFence, "m3")
+			l.expectStopHolds("")
+		})
+	}
+}
+
+func TestLateRebootEndsTheRestOfItsOrder(t *testing.T) {
+	l := newRunningLedger(t, strings.Replace(lifetimeRegion, "[m1, m2, m3], min_ready: 3", "[m1, m2]", 1))
+	l.submitControl(ActionStop, "db")
+	l.beginColdTerm()
+	l.rebootMachines(2, 3, 4)
+	l.expectStopHolds("db/0 db/1")
+	l.rebootMachines(0)
+	l.expectStopHolds("")
+	l.submitControl(ActionStop, "app")
+	if actual := l.stopRecords.reachedIndexes; len(actual) > 0 {
+		t.Errorf("reachedIndexes = %v, expected none without a held instance of such an order", actual)
+	}
+}
+
+func TestSharedFeedEndsAStopOnASilentMachine(t *testing.T) {
+	l := newRunningLedger(t, strings.Replace(lifetimeRegion, "budget_watts:", "shared_feed: true, budget_watts:", 1))
+	l.submitControl(ActionStop, "db/2")
+	l.beginColdTerm()
+	l.rebootMachines(0, 1, 3, 4)
+	l.expectStopHolds("db/2")
+	l.applyBatch(Batch{PowerEvidence: PowerEvidence{FeedOutages: []region.DomainID{0}}})
+	l.expectStopHolds("")
 }

@@ -17,10 +17,11 @@ import (
 type stopRecords struct {
 	// instanceIndexes has, by instance, the entry that set HoldGrants, revocableExpiry or transferredOrder. A missing row is 0.
 	instanceIndexes []region.LedgerIndex
-	regionIndex     region.LedgerIndex // of the stop of the region that is in force, or 0
-	expiryIndex     region.LedgerIndex // half of the machines have lost power at or after this entry, and have rebooted
-	released        []bool             // by instance: the last ActionStop of it had ReleasesPower. A missing row is false.
-	awaitsBootGrant []bool             // by instance: its latest grant precedes the present boot of its machine. A missing row is false.
+	regionIndex     region.LedgerIndex   // of the stop of the region that is in force, or 0
+	expiryIndex     region.LedgerIndex   // half of the machines have lost power at or after this entry, and have rebooted
+	reachedIndexes  []region.LedgerIndex // see noteReachedOrder; never modified, so copies may share it
+	released        []bool               // by instance: the last ActionStop of it had ReleasesPower. A missing row is false.
+	awaitsBootGrant []bool               // by instance: its latest grant precedes the present boot of its machine. A missing row is false.
 }
 
 // revocableExpiry marks an order that an outage has ended on a silent machine. It returns if that machine has kept its power.
@@ -103,6 +104,7 @@ func (s *State) releaseInstance(id region.InstanceID) {
 func (s *State) stopMachines(stopped target.Target) {
 	if stopped.Kind == target.Region {
 		s.stopRecords.regionIndex = s.index
+		s.noteReachedOrder(s.index)
 	}
 	for id := range stopped.ListMachines(s.plan) {
 		if stopped.Kind != target.Region || len(s.plan.Machines[id].Instances) > 0 {
@@ -116,7 +118,7 @@ func (s *State) startMachines(started target.Target) {
 		s.machines[id].stopIndex = 0
 	}
 	if started.Kind == target.Region {
-		s.stopRecords.instanceIndexes, s.stopRecords.regionIndex = nil, 0
+		s.stopRecords.instanceIndexes, s.stopRecords.reachedIndexes, s.stopRecords.regionIndex = nil, nil, 0
 	}
 }
 
@@ -129,20 +131,50 @@ func (s *State) endStopsOfFormerBoot(id region.MachineID, formerBootIndex region
 
 func (s *State) endStopsBefore(machine region.MachineID, endIndex region.LedgerIndex) {
 	if s.machines[machine].stopIndex < endIndex {
+		s.noteReachedOrder(s.machines[machine].stopIndex)
 		s.machines[machine].stopIndex = 0
 	}
 	for _, id := range s.plan.ListHostedInstances(machine) {
 		if index := s.stopRecords.getIndex(id); index < endIndex || index == revocableExpiry {
+			s.noteReachedOrder(index)
 			s.releaseInstance(id)
 		}
 	}
 }
 
-// expireStops follows a reboot or a fence. It ends the orders that precede a loss of power of half of the machines, on those that
+// noteReachedOrder records that an outage reaches what an order has stopped: it is of the region, or a reboot has ended it on some machine.
+func (s *State) noteReachedOrder(index region.LedgerIndex) {
+	if stops := &s.stopRecords; s.HasRules(Version4) && index != 0 && index != revocableExpiry && !slices.Contains(stops.reachedIndexes, index) {
+		stops.reachedIndexes, s.changes.hasReachedOrder = append(slices.Clip(stops.reachedIndexes), index), true
+	}
+}
+
+// pruneReachedOrders precedes a new order, so that reachedIndexes has at most one entry for each order in force.
+func (s *State) pruneReachedOrders() {
+	stops := &s.stopRecords
+	var kept []region.LedgerIndex
+	for _, index := range stops.reachedIndexes {
+		if slices.Contains(stops.instanceIndexes, index) || slices.ContainsFunc(s.machines, func(m Machine) bool { return m.stopIndex == index }) {
+			kept = append(kept, index)
+		}
+	}
+	stops.reachedIndexes = kept
+}
+
+// mayExpireInSilence reports whether an outage may end the order of an instance whose machine has not rebooted. That machine may only be
+// cut off, so it takes evidence that it is off, or noteReachedOrder.
+func (s *State) mayExpireInSilence(id region.InstanceID) bool {
+	machine, stops := &s.machines[s.plan.Instances[id].Machine], &s.stopRecords
+	return !s.HasRules(Version4) || machine.IsFenced || machine.IsUnpowered ||
+		slices.Contains(stops.reachedIndexes, stops.getIndex(id)) || slices.Contains(stops.reachedIndexes, machine.stopIndex)
+}
+
+// expireStops follows a reboot, a fence or a feed's outage. It ends the orders that precede a loss of power of half of the machines, on those that
 // have not survived it. On a fenced machine it also ends those from before a recovery that no machine has survived.
 func (s *State) expireStops() {
 	c, stops := &s.chronology, &s.stopRecords
-	if c.recoveryLossIndex == 0 && !s.IsRegionStopped() && len(s.changes.Fences) == 0 {
+	hasEvidence := s.changes.hasReachedOrder || s.HasRules(Version4) && len(s.changes.Unpowered) > 0
+	if c.recoveryLossIndex == 0 && !s.IsRegionStopped() && len(s.changes.Fences) == 0 && !hasEvidence {
 		return
 	}
 	hasAdvanced := s.advanceStopExpiry()
@@ -150,17 +182,23 @@ func (s *State) expireStops() {
 	if c.recoveryLossIndex != 0 && !slices.ContainsFunc(s.machines, func(m Machine) bool { return m.Status.IsConfirmed() && m.BootIndex < c.recoveryLossIndex }) {
 		fencedIndex = max(fencedIndex, c.recovery.Index)
 	}
+	var silent []region.MachineID
 	for id := range region.MachineID(len(s.machines)) {
 		machine := &s.machines[id]
 		switch loss, _ := machine.findLastLoss(); {
 		case machine.IsFenced:
 			s.expireSilentStops(id, fencedIndex)
-		case !hasAdvanced:
+		case !hasAdvanced && !hasEvidence:
 		case machine.BootIndex >= min(stops.expiryIndex, cmp.Or(c.recoveryLossIndex, stops.expiryIndex)):
-			s.endStopsBefore(id, min(stops.expiryIndex, machine.BootIndex))
+			if hasAdvanced {
+				s.endStopsBefore(id, min(stops.expiryIndex, machine.BootIndex))
+			}
 		case !machine.Status.IsConfirmed() && loss.Index <= max(c.recovery.Index, stops.expiryIndex):
-			s.expireSilentStops(id, stops.expiryIndex)
+			silent = append(silent, id)
 		}
+	}
+	for _, id := range silent { // after endStopsBefore, which adds to reachedIndexes
+		s.expireSilentStops(id, stops.expiryIndex)
 	}
 	if stops.expiryIndex >= c.recoveryLossIndex {
 		c.recoveryLossIndex = 0
@@ -196,7 +234,7 @@ func (s *State) advanceStopExpiry() (hasAdvanced bool) {
 
 func (s *State) expireSilentStops(machine region.MachineID, endIndex region.LedgerIndex) {
 	for _, id := range s.plan.ListHostedInstances(machine) {
-		if s.instances[id].IsHeld() && s.stopRecords.getIndex(id) < endIndex {
+		if s.instances[id].IsHeld() && s.stopRecords.getIndex(id) < endIndex && s.mayExpireInSilence(id) {
 			s.releaseInstance(id)
 			s.setStopIndex(id, revocableExpiry)
 			s.changes.Instances = append(s.changes.Instances, id) // it may be lost even with an open grant
@@ -323,12 +361,12 @@ func (s *State) migrateControls() {
 }
 
 func (r *stopRecords) encode() *lumenpb.StopRecords {
-	if r.instanceIndexes == nil && r.released == nil && r.awaitsBootGrant == nil && r.regionIndex == 0 && r.expiryIndex == 0 {
+	if r.instanceIndexes == nil && r.released == nil && r.awaitsBootGrant == nil && len(r.reachedIndexes) == 0 && r.regionIndex == 0 && r.expiryIndex == 0 {
 		return nil
 	}
 	return &lumenpb.StopRecords{
 		InstanceIndexes: column.Convert[uint64](r.instanceIndexes), RegionIndex: uint64(r.regionIndex), ExpiryIndex: uint64(r.expiryIndex),
-		Released: r.released, AwaitsBootGrant: r.awaitsBootGrant,
+		Released: r.released, AwaitsBootGrant: r.awaitsBootGrant, ReachedIndexes: column.Convert[uint64](r.reachedIndexes),
 	}
 }
 
@@ -336,6 +374,9 @@ func decodeStopRecords(message *lumenpb.StopRecords) stopRecords {
 	decoded := stopRecords{regionIndex: region.LedgerIndex(message.GetRegionIndex()), expiryIndex: region.LedgerIndex(message.GetExpiryIndex())}
 	if indexes := message.GetInstanceIndexes(); len(indexes) > 0 {
 		decoded.instanceIndexes = column.Convert[region.LedgerIndex](indexes)
+	}
+	if indexes := message.GetReachedIndexes(); len(indexes) > 0 {
+		decoded.reachedIndexes = column.Convert[region.LedgerIndex](indexes)
 	}
 	decoded.released, decoded.awaitsBootGrant = message.GetReleased(), message.GetAwaitsBootGrant()
 	return decoded

@@ -1882,6 +1882,7 @@ type StopRecords struct {
 	ExpiryIndex     uint64                 `protobuf:"varint,3,opt,name=expiry_index,json=expiryIndex,proto3" json:"expiry_index,omitempty"`
 	Released        []bool                 `protobuf:"varint,11,rep,packed,name=released,proto3" json:"released,omitempty"`                                        // by instance, or empty
 	AwaitsBootGrant []bool                 `protobuf:"varint,12,rep,packed,name=awaits_boot_grant,json=awaitsBootGrant,proto3" json:"awaits_boot_grant,omitempty"` // by instance, or empty
+	ReachedIndexes  []uint64               `protobuf:"varint,13,rep,packed,name=reached_indexes,json=reachedIndexes,proto3" json:"reached_indexes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1947,6 +1948,13 @@ func (x *StopRecords) GetReleased() []bool {
 func (x *StopRecords) GetAwaitsBootGrant() []bool {
 	if x != nil {
 		return x.AwaitsBootGrant
+	}
+	return nil
+}
+
+func (x *StopRecords) GetReachedIndexes() []uint64 {
+	if x != nil {
+		return x.ReachedIndexes
 	}
 	return nil
 }
@@ -2834,13 +2842,14 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x12has_earlier_losses\x18\xcb\x02 \x01(\bR\x10hasEarlierLosses\x12/\n" +
 	"\x13recovery_loss_index\x18\xcc\x02 \x01(\x04R\x11recoveryLossIndex\x12/\n" +
 	"\x13former_outage_index\x18\xcd\x02 \x01(\x04R\x11formerOutageIndex\x12-\n" +
-	"\x12former_outage_time\x18\xce\x02 \x01(\x03R\x10formerOutageTime\"\xcc\x01\n" +
+	"\x12former_outage_time\x18\xce\x02 \x01(\x03R\x10formerOutageTime\"\xf5\x01\n" +
 	"\vStopRecords\x12)\n" +
 	"\x10instance_indexes\x18\x01 \x03(\x04R\x0finstanceIndexes\x12!\n" +
 	"\fregion_index\x18\x02 \x01(\x04R\vregionIndex\x12!\n" +
 	"\fexpiry_index\x18\x03 \x01(\x04R\vexpiryIndex\x12\x1a\n" +
 	"\breleased\x18\v \x03(\bR\breleased\x12*\n" +
-	"\x11awaits_boot_grant\x18\f \x03(\bR\x0fawaitsBootGrantJ\x04\b\n" +
+	"\x11awaits_boot_grant\x18\f \x03(\bR\x0fawaitsBootGrant\x12'\n" +
+	"\x0freached_indexes\x18\r \x03(\x04R\x0ereachedIndexesJ\x04\b\n" +
 	"\x10\v\"c\n" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
