@@ -5,6 +5,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/digraph"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -13,6 +14,8 @@ type stopGraph struct {
 	*digraph.Graph
 	vertices []digraph.Vertex // by service
 	order    []digraph.Vertex // dependents first
+	// unordered are the removed services without a stored dependency. Plans of fef1084 dropped those, so they may need any declared service.
+	unordered []region.ServiceID
 }
 
 func (s *State) listUnadmittedEdges() []plan.Edge {
@@ -31,7 +34,13 @@ func (s *State) buildStopGraph() *stopGraph {
 	arcs := column.Map(edges, func(edge plan.Edge) digraph.Arc { return digraph.Arc{From: vertices[edge.From], To: vertices[edge.To]} })
 	graph := digraph.New(serviceCount, slices.DeleteFunc(arcs, func(arc digraph.Arc) bool { return arc.From == arc.To }))
 	order, _ := graph.SortTopologically()
-	return &stopGraph{graph, vertices, order}
+	var unordered []region.ServiceID
+	for id := range region.ServiceID(serviceCount) {
+		if s.plan.Services[id].Admission == plan.Removed && len(graph.ListSuccessors(vertices[id])) == 0 {
+			unordered = append(unordered, id)
+		}
+	}
+	return &stopGraph{graph, vertices, order, unordered}
 }
 
 // contractCycles returns, by service, the lowest service of its strongly connected component.
@@ -66,7 +75,10 @@ func (s *State) markNeededByDependents(isNeeded []bool) {
 			}
 		}
 	}
+	needsAll := s.HasRules(Version4) && slices.ContainsFunc(graph.unordered, func(id region.ServiceID) bool {
+		return s.stops.pendingCounts[id] > 0 && !s.plan.Services[id].IgnoresStops()
+	})
 	for id, vertex := range graph.vertices {
-		isNeeded[id] = isNeeded[id] || isReached[vertex]
+		isNeeded[id] = isNeeded[id] || isReached[vertex] || needsAll && s.plan.Services[id].Admission != plan.Removed
 	}
 }
