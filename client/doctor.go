@@ -15,6 +15,8 @@ type HostReport struct {
 	PlanRevision string `json:"plan_revision"`
 	// PlanFormat is the newest format version of a plan that an agent reads. It is 0 before version 3.
 	PlanFormat int `json:"plan_format,omitempty"`
+	// HasPassedGate says that the gate of an agent's machine has opened in this boot.
+	HasPassedGate bool `json:"has_passed_gate,omitempty"`
 	// StorageProblem says why the data directory might not serve a boot after a power cut.
 	StorageProblem string `json:"storage_problem,omitempty"`
 	// LaunchProblems has up to 8 of the LaunchProblemCount instances that could not be launched, each with the cause.

@@ -32,7 +32,7 @@ func (p *process) handleGetHost(*http.Request) (any, *client.Error) {
 	var compiled *plan.Plan
 	var inspector supervisor.Inspector
 	if failure := p.inspectCore(func(core *Core, runner supervisor.Runner) {
-		compiled, inspector = core.View().Plan(), runner
+		compiled, inspector, report.HasPassedGate = core.View().Plan(), runner, core.config.HasPassedGate
 	}); failure != nil {
 		return nil, failure
 	}

@@ -50,12 +50,17 @@ func (s *State) setFenced(id region.MachineID, isFenced bool) {
 	s.changes.Assignments = append(s.changes.Assignments, id)
 }
 
-// liftFence follows the registration of a fenced machine. What it still runs has been charged again,
-// possibly beyond a budget, and may have been moved. It is stopped, and then competes for a new grant.
+// liftFence follows the registration of a fenced machine.
 func (s *State) liftFence(id region.MachineID) {
 	s.setFenced(id, false)
 	s.refuteStayOff(id)
-	for _, instance := range s.ListHosted(id) {
+	s.stopFencedGrants(id, s.ListHosted(id))
+}
+
+// stopFencedGrants stops those of instances that still run. They have been charged again, possibly beyond a budget,
+// and may have been moved or replaced. Each then competes for a new grant.
+func (s *State) stopFencedGrants(id region.MachineID, instances []region.InstanceID) {
+	for _, instance := range instances {
 		if s.IsOwnedByLumen(id, instance) {
 			s.orderStop(instance)
 		}

@@ -37,7 +37,7 @@ func (s *State) IsOutageProven() bool { return s.isOutageProven }
 
 func (s *State) setStandby(isStandby bool) {
 	s.changes.ModeChanged = s.changes.ModeChanged || s.isStandby != isStandby
-	s.isStandby = isStandby
+	s.isStandby, s.isStandbyCarried = isStandby, false
 }
 
 // checkHandover guards the budgets: the normal scheduler starts all that is missing at once.

@@ -35,6 +35,8 @@ type Machine struct {
 	IsFenced bool
 	// MayBeLate means that only the fence agent has, so nobody has given the machine up.
 	MayBeLate bool
+	// WasFenced means that an unaccounted machine was fenced in the lost ledger. That may have ended, so it frees and permits nothing.
+	WasFenced bool
 	// StaysOff means that an operator has attested that a fenced machine will not power on. Its idle_watts are not charged.
 	StaysOff bool
 	// IsUnpowered means that a shared feed shows it to have lost power. Its grants stay open, and are not charged.

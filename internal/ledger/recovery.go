@@ -142,7 +142,7 @@ func (s *State) mayBeReady(id region.InstanceID) bool {
 
 func (s *State) releaseWorstCase(id region.MachineID) {
 	if s.machines[id].IsUnaccounted {
-		s.updateMachine(id, func(machine *Machine) { machine.IsUnaccounted = false })
+		s.updateMachine(id, func(machine *Machine) { machine.IsUnaccounted, machine.WasFenced = false, false })
 		s.unaccountedCount--
 		s.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true

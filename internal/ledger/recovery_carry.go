@@ -41,6 +41,7 @@ func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 
 func (s *Snapshot) keepMachine(compiled *plan.Plan, lost *State, machine region.MachineID) {
 	s.machines[machine].BootID, s.machines[machine].BootIndex = lost.machines[machine].BootID, lost.machines[machine].BootIndex
+	s.machines[machine].WasFenced = lost.machines[machine].IsFenced || lost.machines[machine].WasFenced
 	hasDomain := func(id region.DomainID) bool { return compiled.HasDomain(id, lost.plan.Domains[id].Name) }
 	for _, id := range lost.ListHosted(machine) {
 		if !compiled.HasSameInstance(lost.plan, id) {
@@ -126,6 +127,25 @@ func (s *Snapshot) KeepRestrictions(compiled *plan.Plan, lost *State) *Snapshot 
 	}
 	return s
 }
+
+// KeepStandby begins the region in standby if lost ends in it, or if openGates, the machines whose agents have passed
+// their gate, show a later handover. endOutdatedStandby covers a later arm.
+func (s *Snapshot) KeepStandby(compiled *plan.Plan, lost *State, openGates []region.MachineID) *Snapshot {
+	showsLaterHandover := func(id region.MachineID) bool {
+		return !lost.plan.HasMachine(id, compiled.Machines[id].Name) || lost.machines[id].Owner != OwnerScheduler
+	}
+	if !lost.isStandby && !slices.ContainsFunc(openGates, showsLaterHandover) {
+		return s
+	}
+	s.isStandby, s.isStandbyCarried, s.hasHandedOver, s.automaticHandoverIndex = true, true, true, lost.automaticHandoverIndex
+	for id := range s.machines { // registerOwner corrects that of a closed gate
+		s.machines[id].Owner = OwnerScheduler
+	}
+	return s
+}
+
+// BeginsInStandby reports whether the ledger of a recovery snapshot leaves the instances to the normal scheduler.
+func (s *Snapshot) BeginsInStandby() bool { return s.isStandby }
 
 func (s *Snapshot) keepLastingHolds(compiled *plan.Plan, lost *State, id region.InstanceID, isRetired bool) {
 	record, placement, isSame := lost.instances[id], lost.plan.Instances[id], compiled.HasSameInstance(lost.plan, id)

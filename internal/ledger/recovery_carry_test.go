@@ -18,15 +18,16 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 			"replaced by a pause, unless removed": "stopRecords",
 			"may be outdated and permits starts":  "waivers waivedMachines lowered",
 			"belongs to the new epoch":            "index term termIndex generation version recentWaivers formerWaivers unreadyRestarts",
-			"ends with standby":                   "isStandby downtime provisionalHolds automaticHandoverIndex",
+			"carried until evidence ends standby": "isStandby isStandbyCarried automaticHandoverIndex",
+			"begins again, as at a handover":      "downtime provisionalHolds",
 			"reported after the registration":     "unplannedCallers",
 		},
 		reflect.TypeFor[Machine](): {
-			"carried":                            "BootID BootIndex Owner",
+			"carried":                            "BootID BootIndex Owner WasFenced",
 			"replaced by a pause":                "stopIndex",
 			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff",
 			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce rebootLoop",
-			"ends with standby":                  "GateSurge",
+			"ends with the opening of its gate":  "GateSurge",
 			"reported after the registration":    "IsAtGate",
 			"may be outdated and frees power":    "IsUnpowered presentBoot previousBoots",
 		},
@@ -51,7 +52,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 }
 
 func (l testLedger) buildRecoverySnapshot(lost *State) *Snapshot {
-	return NewRecoverySnapshot(l.plan, 1, l.budgets).KeepRecords(l.plan, lost).KeepAppliedPlan(l.AppliedPlan())
+	return NewRecoverySnapshot(l.plan, 1, l.budgets).KeepRecords(l.plan, lost).KeepAppliedPlan(l.AppliedPlan()).KeepStandby(l.plan, lost, nil)
 }
 
 func (l testLedger) startRecoveredLedger(snapshot *Snapshot) {

@@ -1,6 +1,49 @@
 package ledger
 
-import "lumen.example/lumen.git/internal/base/region"
+import (
+	"slices"
+
+	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/plan/target"
+)
+
+// endOutdatedStandby precedes a registration. A grant that the carried records lack, behind a closed gate, shows that the lost
+// ledger was armed after them. The gate must then not open beside what Lumen has started (P3).
+func (s *State) endOutdatedStandby(registration *Registration) {
+	if !s.isStandbyCarried || !s.machines[registration.Machine].IsUnaccounted || registration.HasPassedGate {
+		return
+	}
+	hasLaterGrant := func(id region.InstanceID) bool {
+		return findOpenGeneration(registration.Inventory, id) > s.GetInstance(id).Generation && s.IsLeftToScheduler(s.plan.GetService(id.Original()))
+	}
+	if slices.ContainsFunc(s.ListHosted(registration.Machine), hasLaterGrant) {
+		s.applyArm(nil)
+		s.recordEvent(Event{Action: ActionArm.String(), Target: target.Region.String(), Attribution: Attribution{
+			Actor: SystemActor, Reason: "the lost ledger gave grants after the standby that lumen recover found",
+		}})
+	}
+}
+
+// listFencedGrants precedes a registration. It returns the instances of the inventory whose grants a fence of the lost ledger has closed.
+func (s *State) listFencedGrants(registration *Registration) (ids []region.InstanceID) {
+	if !s.machines[registration.Machine].WasFenced {
+		return nil
+	}
+	for _, id := range s.ListHosted(registration.Machine) {
+		if generation := findOpenGeneration(registration.Inventory, id); generation != 0 && generation <= s.GetInstance(id).Generation {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// findOpenGeneration returns 0 if inventory has no open grant of the instance.
+func findOpenGeneration(inventory []region.InstanceState, id region.InstanceID) region.Generation {
+	if index := slices.IndexFunc(inventory, func(found region.InstanceState) bool { return found.Instance == id && found.Phase.IsOpen() }); index >= 0 {
+		return inventory[index].Generation
+	}
+	return 0
+}
 
 // reconcileCarriedRecords precedes a registration. At a machine's first since a recovery, it drops the records of
 // the lost ledger that the inventory shows to be outdated. It reports whether the others are of the present boot.

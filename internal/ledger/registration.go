@@ -32,6 +32,8 @@ func (s *State) applyRegistration(registration *Registration) {
 		return
 	}
 	machine := &s.machines[registration.Machine]
+	s.endOutdatedStandby(registration)
+	fencedGrants := s.listFencedGrants(registration)
 	continuesLostBoot := s.reconcileCarriedRecords(registration)
 	rebooted := !continuesLostBoot && (machine.Registration == 0 || machine.BootID != registration.BootID)
 	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
@@ -87,6 +89,8 @@ func (s *State) applyRegistration(registration *Registration) {
 	}
 	if machine.IsFenced {
 		s.liftFence(registration.Machine)
+	} else if len(fencedGrants) > 0 {
+		s.stopFencedGrants(registration.Machine, fencedGrants)
 	}
 }
 

@@ -78,6 +78,7 @@ func (s *Snapshot) Encode() []byte {
 		AttemptRecords:         s.encodeAttemptRecords(),
 		UnreadyRestarts:        s.encodeUnreadyRestarts(),
 		DisabledInferences:     uint32(s.disabledInferences),
+		IsStandbyCarried:       s.isStandbyCarried,
 	})
 }
 
@@ -171,6 +172,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		archivedRequests:       archivedRequests,
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,
+		isStandbyCarried:       message.IsStandbyCarried,
 		provisionalHolds:       column.Convert[region.InstanceID](message.ProvisionalHolds),
 
 		version:        Version(cmp.Or(message.EntryVersion, message.FormatVersion)),
@@ -207,6 +209,7 @@ func encodeMachine(machine Machine) *lumenpb.LedgerSnapshot_Machine {
 		IsUnaccounted:   machine.IsUnaccounted,
 		IsFenced:        machine.IsFenced,
 		MayBeLate:       machine.MayBeLate,
+		WasFenced:       machine.WasFenced,
 		StaysOff:        machine.StaysOff,
 		IsUnpowered:     machine.IsUnpowered,
 		PresentBoot:     machine.presentBoot.encode(),
@@ -233,6 +236,7 @@ func decodeMachine(message *lumenpb.LedgerSnapshot_Machine) Machine {
 		IsUnaccounted:   message.IsUnaccounted,
 		IsFenced:        message.IsFenced,
 		MayBeLate:       message.MayBeLate,
+		WasFenced:       message.WasFenced,
 		StaysOff:        message.StaysOff,
 		IsUnpowered:     message.IsUnpowered,
 		stopIndex:       region.LedgerIndex(message.StopIndex),

@@ -82,6 +82,7 @@ type records struct {
 	waivedMachines   waivedMachines
 	observedEdges    observedEdges
 	archivedRequests []archivedRequest // only ever appended to, so copies may share it
+	isStandbyCarried bool              // standby is that of a lost ledger, which may have ended it later
 	hasHandedOver    bool              // so the region has a normal scheduler; false before Version3
 
 	unplannedCallers map[region.MachineID][]UnplannedCaller

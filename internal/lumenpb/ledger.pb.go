@@ -2049,6 +2049,7 @@ type LedgerSnapshot struct {
 	IsPaused               bool                      `protobuf:"varint,15,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	IsStandby              bool                      `protobuf:"varint,16,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	HasHandedOver          bool                      `protobuf:"varint,301,opt,name=has_handed_over,json=hasHandedOver,proto3" json:"has_handed_over,omitempty"`
+	IsStandbyCarried       bool                      `protobuf:"varint,302,opt,name=is_standby_carried,json=isStandbyCarried,proto3" json:"is_standby_carried,omitempty"`
 	AutomaticHandoverIndex uint64                    `protobuf:"varint,260,opt,name=automatic_handover_index,json=automaticHandoverIndex,proto3" json:"automatic_handover_index,omitempty"`
 	Downtimes              []uint32                  `protobuf:"varint,100,rep,packed,name=downtimes,proto3" json:"downtimes,omitempty"`
 	HoldDelay              int64                     `protobuf:"varint,101,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
@@ -2282,6 +2283,13 @@ func (x *LedgerSnapshot) GetHasHandedOver() bool {
 	return false
 }
 
+func (x *LedgerSnapshot) GetIsStandbyCarried() bool {
+	if x != nil {
+		return x.IsStandbyCarried
+	}
+	return false
+}
+
 func (x *LedgerSnapshot) GetAutomaticHandoverIndex() uint64 {
 	if x != nil {
 		return x.AutomaticHandoverIndex
@@ -2475,6 +2483,7 @@ type LedgerSnapshot_Machine struct {
 	Owner               uint32                 `protobuf:"varint,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	IsAtGate            bool                   `protobuf:"varint,11,opt,name=is_at_gate,json=isAtGate,proto3" json:"is_at_gate,omitempty"`
 	MayBeLate           bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
+	WasFenced           bool                   `protobuf:"varint,158,opt,name=was_fenced,json=wasFenced,proto3" json:"was_fenced,omitempty"`
 	StaysOff            bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
 	IsUnpowered         bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
 	PresentBoot         *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
@@ -2597,6 +2606,13 @@ func (x *LedgerSnapshot_Machine) GetIsAtGate() bool {
 func (x *LedgerSnapshot_Machine) GetMayBeLate() bool {
 	if x != nil {
 		return x.MayBeLate
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetWasFenced() bool {
+	if x != nil {
+		return x.WasFenced
 	}
 	return false
 }
@@ -2854,7 +2870,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc8\x15\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x97\x16\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2886,7 +2902,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\tis_paused\x18\x0f \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
 	"is_standby\x18\x10 \x01(\bR\tisStandby\x12'\n" +
-	"\x0fhas_handed_over\x18\xad\x02 \x01(\bR\rhasHandedOver\x129\n" +
+	"\x0fhas_handed_over\x18\xad\x02 \x01(\bR\rhasHandedOver\x12-\n" +
+	"\x12is_standby_carried\x18\xae\x02 \x01(\bR\x10isStandbyCarried\x129\n" +
 	"\x18automatic_handover_index\x18\x84\x02 \x01(\x04R\x16automaticHandoverIndex\x12\x1c\n" +
 	"\tdowntimes\x18d \x03(\rR\tdowntimes\x12\x1d\n" +
 	"\n" +
@@ -2907,7 +2924,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xfe\x05\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\x9e\x06\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -2923,7 +2940,9 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	" \x01(\rR\x05owner\x12\x1c\n" +
 	"\n" +
 	"is_at_gate\x18\v \x01(\bR\bisAtGate\x12\x1f\n" +
-	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1c\n" +
+	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1e\n" +
+	"\n" +
+	"was_fenced\x18\x9e\x01 \x01(\bR\twasFenced\x12\x1c\n" +
 	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +

@@ -19,6 +19,7 @@ import (
 // SurveyResult is what agents store of their ledger.
 type SurveyResult struct {
 	AnsweringMachines []region.MachineID
+	OpenGates         []region.MachineID // those of them that have passed their gate
 	// RefusalCount is the number of agents that run, and share no CA with the caller.
 	RefusalCount int
 	// SingleAuthorityCount is the number of agents that trust only the caller's CA.
@@ -52,6 +53,9 @@ func (c Caller) Survey(ctx context.Context, machines []region.MachineID) (result
 			return
 		}
 		result.AnsweringMachines = append(result.AnsweringMachines, machine)
+		if report.HasPassedGate {
+			result.OpenGates = append(result.OpenGates, machine)
+		}
 		if stored.IsNewerThan(result.Membership) {
 			result.Membership = stored
 		}

@@ -28,3 +28,18 @@ func TestReplayLogAppliesOnlyCommittedRaises(t *testing.T) {
 		}
 	}
 }
+
+// P2: the sources may be backups from before the raise was undone.
+func TestRecoveryEndsARaisedBudget(t *testing.T) {
+	const raised = 2000 * region.Watt
+	recovery := Recovery{plan: regiontest.CompilePlan(t, "domains: [{name: site, budget_watts: 1000}]")}
+	state := ledger.NewState(recovery.plan)
+	state.Apply(1, 1, &ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, raised)}})
+	if actual := state.GetBudget(0); actual != raised {
+		t.Fatalf("GetBudget() = %v, expected %v", actual, raised)
+	}
+	recovery.mergeBudgets([]replayedLog{{state, []region.Milliwatts{raised}}})
+	if expected := recovery.plan.Domains[0].Budget; recovery.budgets[0] != expected {
+		t.Errorf("the recovered budget is %v, expected the manifest's %v", recovery.budgets[0], expected)
+	}
+}

@@ -54,6 +54,7 @@ func TestRecoveredLedgerClaimsOnlyRebootedMachinesAtTheGate(t *testing.T) {
 	r := startRegion(t)
 	r.killDaemon(formatMachineDirectory(1)) // Its gate stays closed, as after a reboot.
 	r.expectSuccess("handover --force --reason test")
+	r.expectSuccess("arm --reason test")
 	r.killNodes(oldNodes, 1, 2, 3)
 	r.recoverFromAllNodes()
 	r.startAgents(1)

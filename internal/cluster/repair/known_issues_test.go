@@ -4,10 +4,8 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/network/pki"
 	"lumen.example/lumen.git/internal/testsupport"
-	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
 func TestKnownBackupFromBetweenTwoRotationsNeedsARunningAgent(t *testing.T) {
@@ -27,16 +25,4 @@ func TestKnownBackupFromBetweenTwoRotationsNeedsARunningAgent(t *testing.T) {
 		t.Fatalf("checkAuthority() = %v while an agent answers", err)
 	}
 	testsupport.ExpectKnownIssue(t, isRefused, "lumen recover refuses the present CA while no agent answers")
-}
-
-func TestKnownRecoveryEndsARaisedBudget(t *testing.T) {
-	const raised = 2000 * region.Watt
-	recovery := Recovery{plan: regiontest.CompilePlan(t, "domains: [{name: site, budget_watts: 1000}]")}
-	state := ledger.NewState(recovery.plan)
-	state.Apply(1, 1, &ledger.Batch{Controls: []ledger.Control{ledger.NewBudgetControl(0, raised)}})
-	if actual := state.GetBudget(0); actual != raised {
-		t.Fatalf("GetBudget() = %v, expected %v", actual, raised)
-	}
-	recovery.mergeBudgets([]replayedLog{{state, []region.Milliwatts{raised}}})
-	testsupport.ExpectKnownIssue(t, recovery.budgets[0] < raised, "a raised budget returns to that of the manifest")
 }

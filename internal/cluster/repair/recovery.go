@@ -62,11 +62,11 @@ type Recovery struct {
 	// By domain: the lowest and the highest budget in the manifest and in logs.
 	budgets, highestBudgets []region.Milliwatts
 
-	surveyedMachines []region.MachineID
-	survey           membership.SurveyResult
-	lostMoves        []lostMove
-	lostMovesError   error
-	beginsPaused     bool // set by Commit
+	surveyedMachines              []region.MachineID
+	survey                        membership.SurveyResult
+	lostMoves                     []lostMove
+	lostMovesError                error
+	beginsPaused, beginsInStandby bool // set by Commit
 }
 
 // PrepareRecovery reads what is left of the cluster, and checks that it has no working quorum.
@@ -114,7 +114,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	}
 	trust := r.buildTrust(epoch)
 	snapshot := r.buildSnapshot(epoch).KeepTrust(trust)
-	r.beginsPaused = snapshot.BeginsPaused()
+	r.beginsPaused, r.beginsInStandby = snapshot.BeginsPaused(), snapshot.BeginsInStandby()
 	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode(), trust.Revocations)
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
@@ -124,9 +124,14 @@ func (r *Recovery) Commit(ctx context.Context) error {
 
 func (r *Recovery) buildSnapshot(epoch region.Epoch) *ledger.Snapshot {
 	snapshot := ledger.NewRecoverySnapshot(r.plan, epoch, r.budgets).KeepRecords(r.plan, r.lostState).KeepAppliedPlan(r.appliedPlan)
+	newest := r.lostState
 	for _, partial := range r.partialStates {
 		snapshot.KeepRestrictions(r.plan, partial)
+		if compareStates(partial, newest) > 0 {
+			newest = partial
+		}
 	}
+	snapshot.KeepStandby(r.plan, newest, r.survey.OpenGates)
 	for _, move := range r.lostMoves {
 		snapshot.HoldAsRetired(move.id)
 	}
@@ -222,18 +227,12 @@ func (r *Recovery) surveyMachines(ctx context.Context) error {
 	return errors.Join(r.checkAuthority(authority), r.selectNodeSigner())
 }
 
-// selectSurveyedMachines returns evenly spaced machines, and the fenced ones, whose fences last only if they are silent.
+// selectSurveyedMachines returns evenly spaced machines.
 func (r *Recovery) selectSurveyedMachines() []region.MachineID {
 	machineCount := len(r.plan.Machines)
 	sample := make([]region.MachineID, min(machineCount, maxSurveyedMachines))
 	for i := range sample {
 		sample[i] = region.MachineID(i * machineCount / len(sample))
 	}
-	for id := range region.MachineID(min(machineCount, len(r.lostState.Plan().Machines))) {
-		if r.lostState.GetMachine(id).IsFenced {
-			sample = append(sample, id)
-		}
-	}
-	slices.Sort(sample)
-	return slices.Compact(sample)
+	return sample
 }

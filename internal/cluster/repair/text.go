@@ -82,7 +82,7 @@ func (r *Recovery) DescribeLosses() string {
 	fmt.Fprintf(&text, `
 What may be lost:
   Budget changes after index %d, or in damaged data. Such a budget RISES to the value above or the manifest's.
-  Stop orders, holds of retired instances, handovers, events and counts of failed attempts after index %d.
+  Stop orders, holds of retired instances, lumen arm, events and counts of failed attempts after index %d.
   All fences, waivers and lowered min_ready, which may be outdated. lumen events lists them; repeat those that still hold.
 Grants and ready records are rebuilt from the agents. Running instances keep running.
 Locked out permanently: %s, and every earlier node.
@@ -104,6 +104,9 @@ func (r *Recovery) DescribeNextSteps() string {
 			"     and check that each machine with another scheduler waits at lumen gate. Then run lumen resume.\n")
 	} else if r.beginsPaused {
 		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
+	}
+	if r.beginsInStandby {
+		text.WriteString("The region is in STANDBY, as the old data or the agents show. If it had been armed since, run lumen arm.\n")
 	}
 	return text.String()
 }

@@ -21,6 +21,8 @@ func describePowerEvidence(machine *ledger.Machine) string {
 		return ", fenced by the fence agent" + ungated
 	case machine.IsFenced:
 		return ", fenced"
+	case machine.WasFenced:
+		return ", fenced before lumen recover; repeat that if it is still off"
 	case machine.IsUnpowered:
 		return ", without power by its shared feed" + ungated
 	default:
