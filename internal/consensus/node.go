@@ -67,6 +67,8 @@ type Node struct {
 	inputs   chan func() // from the network and from tasks
 	events   chan Event
 	workers  sync.WaitGroup
+	// supersession has the error of checkPeerEpoch.
+	supersession chan error
 
 	status atomic.Pointer[Status]
 	// overflowTerm is the term of a proposal that found requests full.
@@ -104,18 +106,19 @@ func Open(config Config) (*Node, error) {
 	node := &Node{
 		config: config, disk: disk, core: core, nextWaitLog: clock.Now().Add(waitLogInterval),
 		requests: make(chan func(), requestQueueLength), inputs: make(chan func(), inputQueueLength),
-		events: make(chan Event, eventQueueLength),
+		events: make(chan Event, eventQueueLength), supersession: make(chan error, 1),
 	}
 	node.publishStatus()
 	return node, nil
 }
 
-// Run serves until ctx ends, and then returns nil, or until the disk or the listener fails. It may
+// Run serves until ctx ends, and then returns nil, or until ErrSuperseded or a failure of the disk or the listener. It may
 // be called once.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serveRaft(ctx) })
 	group.Go(func() error { return n.runLoop(ctx) })
+	group.Go(func() error { return n.awaitSupersession(ctx) })
 	err := group.Wait()
 	n.workers.Wait()
 	if closeError := n.disk.Close(); err == nil {

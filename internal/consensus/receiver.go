@@ -51,6 +51,9 @@ func (r raftReceiver) Deliver(stream lumenpb.RaftService_DeliverServer) error {
 		return err
 	}
 	peerID, _ := peer.NodeID()
+	if err := r.node.checkPeerEpoch(peerID); err != nil {
+		return err
+	}
 	defer trySend(r.node.inputs, func() { r.node.core.NoteDisconnection(peerID) })
 	for {
 		message, err := readMessage(stream.Recv)

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -54,10 +55,14 @@ func Run(ctx context.Context, config Config) error {
 	for _, run := range jobs {
 		group.Go(func() error { return run(groupCtx) })
 	}
-	if err := group.Wait(); ctx.Err() == nil {
+	switch err := group.Wait(); {
+	case errors.Is(err, consensus.ErrSuperseded):
+		return errors.Join(err, p.directory.MarkSuperseded())
+	case ctx.Err() == nil:
 		return err
+	default:
+		return nil
 	}
-	return nil
 }
 
 func openProcess(config Config) (p *process, err error) {
@@ -68,6 +73,9 @@ func openProcess(config Config) (p *process, err error) {
 	id, isNode := p.directory.Config.Identity.NodeID()
 	if !isNode {
 		return nil, fmt.Errorf("open %s: the directory belongs to %s, not to a ledger node", config.Directory, p.directory.Config.Identity)
+	}
+	if err := p.directory.CheckNotSuperseded(); err != nil {
+		return nil, err
 	}
 	stored, err := p.directory.ReadMembership()
 	if err != nil {
@@ -123,5 +131,6 @@ func (p *process) buildJobs() []func(context.Context) error {
 	return []func(context.Context) error{
 		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership,
 		publisher.publishPlans, status.logStalls, times.saveTime, trust.enforceTrust, trust.followTrust, trust.announceTrust, witnesses.maintainWitnesses,
+		p.stopFormerNodes,
 	}
 }

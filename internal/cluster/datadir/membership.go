@@ -87,11 +87,16 @@ func (d *Directory) readMembersFile(name string) (client.Membership, error) {
 
 // WriteMembership atomically replaces and syncs MembersFile and its copy.
 func (d *Directory) WriteMembership(membership client.Membership) error {
-	encoded, err := json.MarshalIndent(membersDocument{placeholderHeader, membership}, "", "  ")
+	encoded, err := encodeMembership(membership)
 	if err != nil {
 		return err
 	}
-	return d.replaceFileAndCopy(MembersFile, insertChecksum(encoded))
+	return d.replaceFileAndCopy(MembersFile, encoded)
+}
+
+func encodeMembership(membership client.Membership) ([]byte, error) {
+	encoded, err := json.MarshalIndent(membersDocument{placeholderHeader, membership}, "", "  ")
+	return insertChecksum(encoded), err
 }
 
 // chooseAnnouncementPort returns a port that nothing declared uses at any address.

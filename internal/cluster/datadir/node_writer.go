@@ -97,8 +97,14 @@ func (w *NodeWriter) WriteLearner(directory string, member client.Member, member
 }
 
 // WriteRecoveredCluster creates outputDirectory, with a directory NAME for each of nodes. They form
-// a new cluster whose log begins with snapshot, at the base index of their IDs' epoch.
-func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node, snapshot []byte, revocations []pki.Revocation) (_ client.Membership, err error) {
+// a new cluster whose log begins with snapshot, at the base index of their IDs' epoch. It replaces former.
+func (w *NodeWriter) WriteRecoveredCluster(
+	outputDirectory string, nodes []Node, snapshot []byte, revocations []pki.Revocation, former client.Membership,
+) (client.Membership, error) {
+	encodedFormer, err := encodeMembership(former)
+	if err != nil {
+		return client.Membership{}, err
+	}
 	if w.files.Revocations, err = EncodeRevocations(0, revocations); err != nil {
 		return client.Membership{}, err
 	}
@@ -115,7 +121,7 @@ func (w *NodeWriter) WriteRecoveredCluster(outputDirectory string, nodes []Node,
 		}
 		for _, member := range membership.Members {
 			directory := filepath.Join(staging, member.Name)
-			if err := w.writeNode(directory, member, membership); err != nil {
+			if err := errors.Join(w.writeNode(directory, member, membership), writeFile(directory, formerMembersFile, encodedFormer)); err != nil {
 				return err
 			}
 			if err := consensus.Initialize(filepath.Join(directory, RaftDirectory), region.NodeID(member.ID), initial); err != nil {

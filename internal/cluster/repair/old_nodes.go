@@ -10,6 +10,7 @@ import (
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/cluster/datadir"
 	"lumen.example/lumen.git/internal/network/agentclient"
 	"lumen.example/lumen.git/internal/network/pki"
 )
@@ -73,5 +74,8 @@ func (r *Recovery) callUnlistedNodes(ctx context.Context) []client.NodeStatus {
 func (r *Recovery) noteMembership(stored client.Membership) {
 	if stored.IsNewerThan(r.lostMembership) {
 		r.lostMembership = stored
+	}
+	if stored.IsNewerThan(r.formerMembership) && datadir.CheckMembership(stored) == nil {
+		r.formerMembership = stored
 	}
 }

@@ -148,8 +148,12 @@ func TestRecoveryKeepsInstancesAndLocksOutOldQuorum(t *testing.T) {
 	r.waitUntilEpoch(1, 1, 2, 3)
 	r.expectOriginalProcesses(1, 2, 3)
 
-	// The agents reveal the working quorum that this configuration does not list.
+	// The old nodes exit by themselves, and do not start again.
+	r.waitUntilLogged("lumen recover has replaced this node's cluster", 3)
 	r.killNodes(oldNodes, 1, 2, 3)
+	r.expectRefusal("server "+formatNodeDirectory(oldNodes, 1), "disable this node")
+
+	// The agents reveal the working quorum that this configuration does not list.
 	r.expectRefusal(recoverCommand+" --output again --confirm test --config cluster/original.yaml"+r.formatNodes(7), "working quorum")
 }
 

@@ -54,11 +54,13 @@ type Recovery struct {
 	lostEpoch region.Epoch
 	// lostMembership is the newest that a source, an agent or a node holds.
 	lostMembership client.Membership
-	trust          pki.Trust // of the sources; Index is that of RootsPEM
-	logs           []consensus.StoredLog
-	lastIndex      region.LedgerIndex // the highest in logs
-	lostState      *ledger.State      // the newest that a log without a gap gives
-	partialStates  []*ledger.State    // from the longer logs with a gap
+	// formerMembership is the newest of those with Raft endpoints, which operator.yaml lacks.
+	formerMembership client.Membership
+	trust            pki.Trust // of the sources; Index is that of RootsPEM
+	logs             []consensus.StoredLog
+	lastIndex        region.LedgerIndex // the highest in logs
+	lostState        *ledger.State      // the newest that a log without a gap gives
+	partialStates    []*ledger.State    // from the longer logs with a gap
 	// By domain: the lowest and the highest budget in the manifest and in logs.
 	budgets, highestBudgets []region.Milliwatts
 
@@ -115,7 +117,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	trust := r.buildTrust(epoch)
 	snapshot := r.buildSnapshot(epoch).KeepTrust(trust)
 	r.beginsPaused, r.beginsInStandby = snapshot.BeginsPaused(), snapshot.BeginsInStandby()
-	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode(), trust.Revocations)
+	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode(), trust.Revocations, r.formerMembership)
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)
 	}
