@@ -385,6 +385,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent's stop at the end of an execve used an attempt](agent-121-stopped-agent-forgets-killed-execve.md)
 - [A few late agents stopped all grants and lookups](field-01-late-agents-stop-the-region.md)
 - [A late agent killed programs that had been running for seconds](field-02-running-program-killed.md)
+- [A command ran again if the state holder died just after its success](success-lost-after-the-holders-answer.md)
 - [A command's success was lost with a dying state holder](test-success-lost-with-dying-holder.md)
 - [No limit covered caches that refill after they are ready](field-08-cache-refill.md)
 - [`unready_timeout` restarted all instances of an overloaded service within a second](field-10-probe-restart-storm.md)

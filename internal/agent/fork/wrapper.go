@@ -16,7 +16,7 @@ const (
 	WrapperName = "lumen-wrapper"
 	// SuccessAssignment is how the wrapper tells the state holder. If that fails, it writes the token to the success file.
 	SuccessAssignment = "X_LUMEN_SUCCESS=1"
-	// SuccessTimeout bounds the wrapper's wait for the holder, and the agent's for what the holder passes on.
+	// SuccessTimeout bounds each of the wrapper's waits for the holder, and the agent's for what the holder passes on.
 	SuccessTimeout = 2 * time.Second
 	// AbandonedPrefix precedes the token in the success file of a command that has got no permit.
 	AbandonedPrefix = "abandoned "
@@ -132,28 +132,44 @@ func writeResult(path, result string) {
 	}
 }
 
-// notifySuccess returns nil once the state holder has handled the message, as sd_notify_barrier does.
-// The exit of the wrapper closes its descriptors.
+// notifySuccess returns nil once the state holder has written the success file, so that either may be lost. The exit of the wrapper
+// must not wait for the disk, so it also suffices that a holder still answers after SuccessTimeout. That exit closes the descriptors.
 func notifySuccess(socketName string) error {
 	socket, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, 0)
-	var barrier [2]int
-	if err := errors.Join(err, syscall.Pipe2(barrier[:], syscall.O_CLOEXEC)); err != nil {
+	address := &syscall.SockaddrUnix{Name: socketName}
+	// The kernel chooses the name for the holder's reply.
+	if err := errors.Join(err, syscall.Bind(socket, &syscall.SockaddrUnix{}), sendSuccess(socket, address)); err != nil || awaitInput(socket) {
 		return err
 	}
-	address := &syscall.SockaddrUnix{Name: socketName}
+	return sendSuccess(socket, address)
+}
+
+// sendSuccess returns nil once the state holder has handled the message, as sd_notify_barrier does.
+func sendSuccess(socket int, address *syscall.SockaddrUnix) error {
+	var barrier [2]int
+	if err := syscall.Pipe2(barrier[:], syscall.O_CLOEXEC); err != nil {
+		return err
+	}
 	if err := errors.Join(
 		syscall.Sendto(socket, []byte(SuccessAssignment), syscall.MSG_DONTWAIT, address),
 		syscall.Sendmsg(socket, []byte("BARRIER=1"), syscall.UnixRights(barrier[1]), address, syscall.MSG_DONTWAIT),
 		syscall.Close(barrier[1])); err != nil {
 		return err
 	}
+	if !awaitInput(barrier[0]) {
+		return syscall.ETIMEDOUT
+	}
+	return syscall.Connect(socket, address) // the death of the socket's last owner closes the barrier too
+}
+
+// awaitInput reports whether descriptor has data or a hang-up within SuccessTimeout.
+func awaitInput(descriptor int) bool {
+	const pollIn = 1
 	remaining := syscall.NsecToTimespec(int64(SuccessTimeout)) // the kernel updates it
-	hangUp := [2]int32{int32(barrier[0])}                      // a struct pollfd without events
+	request := [2]int32{int32(descriptor), pollIn}             // a struct pollfd, little-endian
 	for {
-		if count, _, errno := syscall.Syscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&hangUp)), 1, uintptr(unsafe.Pointer(&remaining)), 0, 0, 0); count == 1 {
-			return syscall.Connect(socket, address) // the death of the socket's last owner closes the barrier too
-		} else if errno != syscall.EINTR {
-			return syscall.ETIMEDOUT
+		if count, _, errno := syscall.Syscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&remaining)), 0, 0, 0); errno != syscall.EINTR {
+			return count == 1
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/fork"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -33,6 +34,7 @@ type notification struct {
 	marker     marker
 	message    string
 	receivedAt clock.Instant
+	reply      func() // nil unless a wrapper waits for the success file
 }
 
 // A notifyReceiver runs in the state holder, and puts each change of a notifyState in queue.
@@ -44,6 +46,7 @@ type notifyReceiver struct {
 	states  map[region.InstanceID]notifyState
 	grants  map[region.InstanceID]heldGrant
 	written map[region.InstanceID]string // the token in each success file
+	replies map[region.InstanceID]func() // of the wrappers whose success file has yet to be written
 	early   map[uint32][]notification    // by user ID
 }
 
@@ -51,7 +54,7 @@ func newNotifyReceiver() *notifyReceiver {
 	return &notifyReceiver{
 		queue: newLatestQueue[notifyState](), files: newLatestQueue[notificationFile](),
 		states: map[region.InstanceID]notifyState{}, grants: map[region.InstanceID]heldGrant{},
-		written: map[region.InstanceID]string{}, early: map[uint32][]notification{},
+		written: map[region.InstanceID]string{}, replies: map[region.InstanceID]func(){}, early: map[uint32][]notification{},
 	}
 }
 
@@ -63,12 +66,16 @@ func (r *notifyReceiver) receiveNotifications(socket *net.UnixConn) {
 	// That also answers BARRIER=1, after the sender's earlier messages were handled.
 	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	for {
-		messageLength, controlLength, _, _, err := socket.ReadMsgUnix(message, control)
+		messageLength, controlLength, _, address, err := socket.ReadMsgUnix(message, control)
 		if err != nil {
 			continue
 		}
 		if sender, m := readSender(control[:controlLength]); m.identity == own.identity && !m.isAuxiliary {
-			r.addNotification(notification{sender, m, string(message[:messageLength]), clock.Now()})
+			n := notification{sender: sender, marker: m, message: string(message[:messageLength]), receivedAt: clock.Now()}
+			if n.message == fork.SuccessAssignment && address != nil {
+				n.reply = func() { _, _ = socket.WriteToUnix([]byte(n.message), address) } // without it the wrapper asks again
+			}
+			r.addNotification(n)
 		}
 	}
 }
@@ -121,6 +128,9 @@ func (r *notifyReceiver) handleNotification(n notification) (isHandled bool) {
 	if next := state.addMessage(n.message, n.receivedAt); state.Grant == n.marker.grant && next != state {
 		r.states[instance] = next
 		r.queue.put(instance, next)
+		if n.reply != nil {
+			r.replies[instance] = n.reply
+		}
 		r.saveSuccess(instance)
 		if held := r.grants[instance]; held.NotificationPath != "" {
 			r.files.put(instance, notificationFile{held.NotificationPath, next})
@@ -134,7 +144,14 @@ func (r *notifyReceiver) saveSuccess(instance region.InstanceID) {
 	state, held := r.states[instance], r.grants[instance]
 	if state.HasSucceeded && state.Grant == held.Grant && state.Boot == held.Boot && r.written[instance] != held.SuccessToken {
 		r.written[instance] = held.SuccessToken
-		go func() { _ = os.WriteFile(held.SuccessPath, []byte(held.SuccessToken), fileMode) }() // either copy suffices
+		reply := r.replies[instance]
+		delete(r.replies, instance)
+		go func() {
+			_ = os.WriteFile(held.SuccessPath, []byte(held.SuccessToken), fileMode) // either copy suffices
+			if reply != nil {
+				reply()
+			}
+		}()
 	}
 }
 

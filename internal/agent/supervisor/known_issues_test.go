@@ -4,13 +4,9 @@ import (
 	"net/netip"
 	"os"
 	"testing"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
@@ -56,24 +52,4 @@ func TestKnownDeletedCallerWithoutSandboxKeepsItsInstanceInARecovery(t *testing.
 		t.Fatal("the grant of a pod stays open after the removal of its sandbox")
 	}
 	testsupport.ExpectKnownIssue(t, !closesGrant(newDeletedPod("db-0")), "the grant of a deleted pod in the host's network stays open")
-}
-
-// The holder answers the wrapper before it has written the success file. A FIFO at that path stands for the delay.
-func TestKnownSuccessIsLostWithAHolderThatDiesAfterItsAnswer(t *testing.T) {
-	t.Parallel()
-	spec := newShellSpec("echo $PPID >wrapper; until test -e release; do sleep 0.01; done")
-	spec.Type = manifest.TypeOneshot
-	m := launchOne(t, spec)
-	wrapper, successPath := m.openPIDFile("wrapper"), m.buildPaths(0).success
-	m.closeSupervisor()
-	requireSuccess(t, unix.Mkfifo(successPath, fileMode))
-	m.createFile("release")
-	select {
-	case <-wrapper.exited:
-	case <-time.After(testTimeout):
-		t.Skip("the holder has not answered within fork.SuccessTimeout, so the wrapper waits for the file")
-	}
-	requireSuccess(t, killHolders(m.identity))
-	requireSuccess(t, os.Remove(successPath))
-	testsupport.ExpectKnownIssue(t, m.reopen()[0].Phase == region.PhaseExited, "a oneshot whose command has succeeded counts as failed")
 }
