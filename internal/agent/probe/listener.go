@@ -16,20 +16,29 @@ import (
 type SocketInode uint64
 
 // ListListeners returns the TCP sockets that would accept a connection to endpoint.
-func ListListeners(ctx context.Context, endpoint netip.AddrPort) (inodes []SocketInode) {
+func ListListeners(ctx context.Context, endpoint netip.AddrPort) []SocketInode {
 	if isRefused(ctx, endpoint) {
 		return nil
 	}
+	return listSockets(endpoint, unix.BPF_TCP_LISTEN, procfs.FS.NetTCP, procfs.FS.NetTCP6)
+}
+
+// ListUDPListeners is ListListeners for the UDP sockets that are bound and not connected.
+func ListUDPListeners(endpoint netip.AddrPort) []SocketInode {
+	return listSockets(endpoint, unix.BPF_TCP_CLOSE, procfs.FS.NetUDP, procfs.FS.NetUDP6)
+}
+
+func listSockets[Table procfs.NetTCP | procfs.NetUDP](endpoint netip.AddrPort, state uint64, readIPv4, readIPv6 func(procfs.FS) (Table, error)) (inodes []SocketInode) {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil
 	}
-	ipv4Sockets, _ := files.NetTCP()
-	ipv6Sockets, _ := files.NetTCP6() // The kernel may lack IPv6.
+	ipv4Sockets, _ := readIPv4(files)
+	ipv6Sockets, _ := readIPv6(files) // The kernel may lack IPv6.
 	for _, socket := range slices.Concat(ipv4Sockets, ipv6Sockets) {
 		address, _ := netip.AddrFromSlice(socket.LocalAddr)
 		matches := address.Unmap() == endpoint.Addr() || address.IsUnspecified() && (address.Is6() || endpoint.Addr().Is4())
-		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(endpoint.Port()) && matches {
+		if socket.St == state && socket.LocalPort == uint64(endpoint.Port()) && matches {
 			inodes = append(inodes, SocketInode(socket.Inode))
 		}
 	}

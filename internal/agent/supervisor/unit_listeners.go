@@ -20,10 +20,14 @@ const agentUnit = "lumen-agent.service"
 var serviceElementPattern = regexp.MustCompile(`[^/\n]+\.service\b`)
 
 // listListenerCgroups returns the cgroup paths of the processes that hold one of listeners. It reads the descriptors of every process.
-func listListenerCgroups(listeners []probe.SocketInode) (paths []string) {
+func listListenerCgroups(listeners []probe.SocketInode) []string {
+	return listCgroups(func(pid int) bool { return probe.HoldsSocket(pid, listeners) })
+}
+
+func listCgroups(isSelected func(pid int) bool) (paths []string) {
 	processes, _ := procfs.AllProcs() // an unreadable process leaves its listener unattributed
 	for _, process := range processes {
-		if probe.HoldsSocket(process.PID, listeners) {
+		if isSelected(process.PID) {
 			cgroups, _ := process.Cgroups()
 			for _, cgroup := range cgroups {
 				paths = append(paths, cgroup.Path)
@@ -42,11 +46,16 @@ func (s *Spec) isUnitCgroup(path string) bool {
 }
 
 // findListenerUnits returns the units that listen on the ports of an external instance whose commands name none.
+// If there are none, it returns the running unit with the name of the service.
 func (a *attempt) findListenerUnits() []string {
 	if a.spec.Type != manifest.TypeExternal || len(a.listNamedUnits()) > 0 || len(a.listEngineUnits()) > 0 {
 		return nil
 	}
-	return a.supervisor.findUnits(a.supervisor.ctx, a.listEndpoints())
+	if units := a.supervisor.findUnits(a.supervisor.ctx, a.listEndpoints()); len(units) > 0 || !isSystemdRunning() {
+		return units
+	}
+	paths := listCgroups(func(int) bool { return true })
+	return selectForeignUnits(slices.DeleteFunc(paths, func(path string) bool { return !a.spec.isUnitCgroup(path) }), readOwnCgroups())
 }
 
 func findEndpointUnits(ctx context.Context, endpoints []netip.AddrPort) []string {
@@ -55,13 +64,21 @@ func findEndpointUnits(ctx context.Context, endpoints []netip.AddrPort) []string
 	}
 	var listeners []probe.SocketInode
 	for _, endpoint := range endpoints {
-		listeners = append(listeners, probe.ListListeners(ctx, endpoint)...)
+		found := probe.ListListeners(ctx, endpoint)
+		if len(found) == 0 {
+			found = probe.ListUDPListeners(endpoint)
+		}
+		listeners = append(listeners, found...)
 	}
 	if len(listeners) == 0 {
 		return nil
 	}
-	ownCgroups, _ := os.ReadFile("/proc/self/cgroup") // systemd needs cgroups
-	return selectForeignUnits(listListenerCgroups(listeners), string(ownCgroups))
+	return selectForeignUnits(listListenerCgroups(listeners), readOwnCgroups())
+}
+
+func readOwnCgroups() string {
+	content, _ := os.ReadFile("/proc/self/cgroup") // systemd needs cgroups
+	return string(content)
 }
 
 // selectForeignUnits returns the outermost service of each cgroup path. It omits this process's and the agent's,
