@@ -17,6 +17,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [The path of a ready record](write-path.md)
 - [Distrusting old ready records cheaply](old-ready-records.md)
 - [Moving agents to other ledger nodes](ledger-repair.md)
+- [Known issues, by the faults that they need](fault-counts.md)
 - [Real power loss](power-loss.md)
 - [Key type, key exchange and time in TLS](tls-handshake.md)
 
