@@ -52,6 +52,7 @@ const (
 	CauseGate           CauseKind = "gate"
 	CauseMinReady       CauseKind = "min_ready" // an operator has lowered it
 	CauseStayOff        CauseKind = "stay_off"
+	CauseRemovedMachine CauseKind = "removed_machine"
 	CauseNoRestartRoom  CauseKind = "no_restart_room" // a budget holds the admitted instances, but not the restart of each
 
 	CauseNoCaller        CauseKind = "no_caller"

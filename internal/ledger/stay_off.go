@@ -19,6 +19,12 @@ func (s *State) GetIdleDraw(domain region.DomainID) region.Milliwatts {
 // MayBeOn reports whether nobody has attested that a machine stays off. Silence does not show it, also after a removal (P2).
 func (s *State) MayBeOn(id region.MachineID) bool { return !s.machines[id].StaysOff }
 
+// AwaitsStayOff reports whether a removed machine is silent, and is still charged its idle_watts.
+func (s *State) AwaitsStayOff(id region.MachineID) bool {
+	machine := &s.plan.Machines[id]
+	return machine.IsRemoved && machine.IdleWatts > 0 && !s.machines[id].Status.IsConfirmed() && s.MayBeOn(id)
+}
+
 // freeIdleWatts subtracts (sign +1) or charges again (sign -1) the idle_watts of a machine.
 func (u *usage) freeIdleWatts(machine region.MachineID, sign int) {
 	watts := u.plan.Machines[machine].IdleWatts * region.Milliwatts(sign)
@@ -57,7 +63,7 @@ type SwitchOnNeed struct {
 func (s *State) ComputeSwitchOnNeed(machines target.Target) (need SwitchOnNeed) {
 	added := make([]region.Milliwatts, len(s.plan.Domains))
 	for id := range machines.ListMachines(s.plan) {
-		if !s.machines[id].StaysOff {
+		if !s.machines[id].StaysOff || s.HasRules(Version4) && s.plan.IsRevoked(id) {
 			continue
 		}
 		watts := s.plan.Machines[id].IdleWatts

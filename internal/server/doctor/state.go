@@ -62,7 +62,7 @@ func checkRemovedMachines(state *ledger.State) client.Check {
 		machine := &compiled.Machines[id]
 		switch {
 		case !machine.IsRemoved || state.GetMachine(id).Status.IsConfirmed():
-		case machine.IdleWatts > 0 && state.MayBeOn(id):
+		case state.AwaitsStayOff(id):
 			findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen stay-off machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)+machine.IdleWatts))
 		case !state.IsMachineIdle(id):
 			findings = append(findings, fmt.Sprintf("%s is charged %v W: lumen fence machine/%[1]s --reason TEXT", machine.Name, sumDraw(state, id)))

@@ -43,11 +43,31 @@ func (d *Diagnosis) listStayOffHolds() []client.Cause {
 	}
 	isListed := map[target.Target]bool{}
 	for id := range region.MachineID(len(d.plan.Machines)) {
-		if outage := getOutageTarget(d.machines[id].outage); d.state.GetMachine(id).StaysOff && !isListed[outage] && len(isListed) < maxSuggestions {
+		if outage := getOutageTarget(d.machines[id].outage); d.state.GetMachine(id).StaysOff && !d.plan.IsRevoked(id) && !isListed[outage] && len(isListed) < maxSuggestions {
 			isListed[outage], hold.Subject = true, d.describeSubject(outage.Kind, outage.ID)
 			hold.Remedies = append(hold.Remedies, newSuggestion("before switching "+hold.Subject.Name+" on", "it is about to be switched on", "allow-on", hold.Subject.Target))
 		}
 	}
+	return []client.Cause{hold}
+}
+
+// listRemovedMachineHolds names the idle_watts that no plan change and no timeout frees.
+func (d *Diagnosis) listRemovedMachineHolds() []client.Cause {
+	hold, machineCount, watts := client.Cause{Kind: client.CauseRemovedMachine}, 0, region.Milliwatts(0)
+	for id := range region.MachineID(len(d.plan.Machines)) {
+		if !d.state.AwaitsStayOff(id) {
+			continue
+		}
+		machineCount, watts = machineCount+1, watts+d.plan.Machines[id].IdleWatts
+		if len(hold.Remedies) < maxSuggestions {
+			hold.Subject = d.describeSubject(target.Machine, uint32(id))
+			hold.Remedies = append(hold.Remedies, newSuggestion("only after making sure that "+hold.Subject.Name+" is off and cannot power on", hold.Subject.Name+" stays off", "stay-off", hold.Subject.Target))
+		}
+	}
+	if machineCount == 0 {
+		return nil
+	}
+	hold.Summary = formatText("%v W of idle_watts stay charged for %s", watts.Watts(), terminal.FormatQuantity(machineCount, "silent, removed machine"))
 	return []client.Cause{hold}
 }
 

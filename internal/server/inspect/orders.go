@@ -24,6 +24,7 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	holds = append(holds, d.listDowntimeHolds()...)
 	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
 	holds = append(holds, d.listStayOffHolds()...)
+	holds = append(holds, d.listRemovedMachineHolds()...)
 	holds = append(holds, d.listRestartRoomHolds()...)
 	holds = append(holds, d.listUnplannedCallers(target.Target{Kind: target.Region})...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.
