@@ -93,7 +93,7 @@ func TestUnitOfAnExternalListenerIsHeldUntilItsShutdownStep(t *testing.T) {
 func TestKnownExternalUnitWithoutNameOrPortIsNotHeld(t *testing.T) {
 	t.Parallel()
 	spec := newExternalSpec("control.sh start")
-	spec.StopCommand = []string{"control.sh", "stop"}
+	spec.ServiceName, spec.StopCommand = "lumen-test-without-unit", []string{"control.sh", "stop"}
 	m := newTestMachine(t, spec)
 	m.reopen()
 	simulateSystemd(t)
