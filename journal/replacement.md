@@ -93,3 +93,17 @@ Protocol seeds 10,000,000 to 10,019,999 ran at commit `cabf73e` (simulated), and
 | 10,011,375 | An instance beyond `min_ready` never starts | It fits exactly, but not beside the 1 W reserved for a crash loop of a higher priority, whose replacement draws another. |
 | 10,013,068 | A group member never becomes ready | Its quorum has dead members and one that always fails. No replacement exists in the run. |
 | 10,016,972 | A replacement is expected | After a plan change the original waits for its port, and so is not lost. The measures do not model held ports. |
+
+## The cost of a search
+
+A search checked each spare machine's pool, local dependencies and about 53 ports. Most searches in a generated region find nothing, because its ports count up on every machine.
+Both the number of such searches and their cost grow with the region.
+
+| option | verdict |
+| --- | --- |
+| Try a bounded sample of machines, and continue in the next round | Not built: a rare suitable machine would be found only after many rounds of 15 s. |
+| Remember the searches that failed | Not built: each port, pool and set of local dependencies is another search, and any retirement can change the result. |
+| For each port, pool and local dependency, a bit for each machine that it rules out | Built. Only those on at least one machine in 32 are stored, which bounds the memory to 4 bytes for each instance. |
+
+A round also marks the machines that it finds full or blocked, and a full domain is skipped with all below it. A failed search now reads one word of each set for 64 machines.
+With that alone, placement took 0.2% of the simulation at 16,000 machines, and counting the stalled instances of large services took 9.5%. That count is now kept for 15 s in a service of over 1,000 instances.

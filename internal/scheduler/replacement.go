@@ -23,15 +23,17 @@ type replacer struct {
 	blockages blockages
 
 	// These are by service.
-	hasLeftHost  bitset.BitSet // after tryLeaveHost, its placements first try the hosts whose dependencies are ready
-	outdated     bitset.BitSet // its need must be judged again
-	short        bitset.BitSet // it lacks replacements, and the next round of placement tries it
-	waiting      bitset.BitSet // it has replacements to grant
-	needs        map[region.ServiceID]replacementNeed
-	recountTimes map[region.ServiceID]clock.Instant // of scheduleRecount
+	hasLeftHost   bitset.BitSet // after tryLeaveHost, its placements first try the hosts whose dependencies are ready
+	outdated      bitset.BitSet // its need must be judged again
+	short         bitset.BitSet // it lacks replacements, and the next round of placement tries it
+	waiting       bitset.BitSet // it has replacements to grant
+	needs         map[region.ServiceID]replacementNeed
+	recountTimes  map[region.ServiceID]clock.Instant // of scheduleRecount
+	stalledCounts map[region.ServiceID]stalledCount  // of large services
 
 	nextRoundTime clock.Instant
-	nextDomain    region.DomainID     // where the rotation of placements continues
+	hosts         *hostIndex          // nil until the first round of placement
+	nextPosition  uint                // in hosts, where the rotation of placements continues
 	surges        []region.Milliwatts // the result of sumTimelySurges; nil until a batch needs it
 	trial         *ledger.Trial
 	commands      ledger.ReplacementCommands // of the batch that is being filled
@@ -67,6 +69,7 @@ func newReplacer(state *ledger.State) replacer {
 	return replacer{
 		lostCounts: make([]int32, len(state.Plan().Services)), tracked: map[region.InstanceID]trackedReplacement{},
 		needs: map[region.ServiceID]replacementNeed{}, recountTimes: map[region.ServiceID]clock.Instant{}, trial: state.NewTrial(),
+		stalledCounts: map[region.ServiceID]stalledCount{},
 	}
 }
 

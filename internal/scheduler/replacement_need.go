@@ -9,6 +9,16 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 )
 
+// maxExactCountSize is the size of the largest service whose stalled instances are counted at each of its changes.
+// A larger one changes with most entries, so its count is kept until the next recount.
+const maxExactCountSize = 1000
+
+// stalledCount is the number of a service's instances that are stalled and not lost.
+type stalledCount struct {
+	count      int
+	expiryTime clock.Instant
+}
+
 // countMissingInstances returns what the declared instances that can become ready lack of min_ready, up to the number
 // of lost ones, which alone may be replaced. It is negative if they exceed min_ready.
 func (s *Scheduler) countMissingInstances(now clock.Instant, id region.ServiceID) int {
@@ -20,12 +30,19 @@ func (s *Scheduler) countMissingInstances(now clock.Instant, id region.ServiceID
 	}
 	// Budgets and other services decide isStalled too, so the count is repeated while the service is below min_ready.
 	s.scheduleRecount(now, id)
-	for _, instance := range service.Instances {
-		if s.instances[instance].loss == notLost && s.isStalled(instance) {
-			missingCount++
+	stalled := r.stalledCounts[id]
+	if now >= stalled.expiryTime {
+		stalled = stalledCount{expiryTime: r.recountTimes[id]}
+		for _, instance := range service.Instances {
+			if s.instances[instance].loss == notLost && s.isStalled(instance) {
+				stalled.count++
+			}
+		}
+		if len(service.Instances) > maxExactCountSize {
+			r.stalledCounts[id] = stalled
 		}
 	}
-	return min(missingCount, lostCount)
+	return min(missingCount+stalled.count, lostCount)
 }
 
 // scheduleRecount has the need of a service judged again, for a need that rests on other services.

@@ -2,8 +2,11 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
@@ -11,7 +14,7 @@ import (
 )
 
 const (
-	// A round of placement visits every machine, and where power is tight every instance.
+	// A round of placement may visit every machine once, and where power is tight every instance.
 	minRoundInterval = time.Second
 	// maxPlacementDelay bounds the wait of a service for which rounds find no machine or no original, which doubles.
 	maxPlacementDelay = 15 * time.Second
@@ -20,10 +23,15 @@ const (
 )
 
 // placementRound is the working state of placeReplacements.
+// Its sets, by position in the hostIndex, keep a search from repeating what an earlier one of the round has found.
 type placementRound struct {
 	room *powerRoom
-	// spare has, by pool and by domain, the machines that may take a replacement. Each takes one in a round.
-	spare map[string][][]region.MachineID
+	// unavailable has machines that take no replacement, or no further one: each takes one in a round.
+	unavailable *bitset.BitSet
+	// blocked has machines with isHostBlocked, by the hard local dependencies of the service.
+	blocked map[string]*bitset.BitSet
+	// withoutPending has the machines on which no replacement waits. It is nil until vacateSlot needs it.
+	withoutPending *bitset.BitSet
 }
 
 // placeReplacements creates what the short services lack, in the order of their priority, and then open gates first.
@@ -33,7 +41,10 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 	for service := range r.short.EachSet() {
 		services = append(services, region.ServiceID(service))
 	}
-	round := placementRound{s.newPowerRoom(now), s.listSpareMachines()}
+	if r.hosts == nil || r.hosts.plan != s.plan {
+		r.hosts = newHostIndex(s.plan)
+	}
+	round := placementRound{room: s.newPowerRoom(now), unavailable: r.hosts.newSet(), blocked: map[string]*bitset.BitSet{}}
 	slices.SortStableFunc(services, func(a, b region.ServiceID) int {
 		return cmp.Or(s.plan.Services[a].EffectivePriority-s.plan.Services[b].EffectivePriority, int(countChange(s.services[a].isGateOpen, s.services[b].isGateOpen)))
 	})
@@ -55,21 +66,6 @@ func (s *Scheduler) placeReplacements(now clock.Instant) {
 	}
 	r.short.ClearAll()
 	r.nextRoundTime = now.Add(minRoundInterval)
-}
-
-func (s *trackedState) listSpareMachines() map[string][][]region.MachineID {
-	spare := map[string][][]region.MachineID{}
-	for id := range region.MachineID(len(s.plan.Machines)) {
-		machine := &s.plan.Machines[id]
-		if !s.state.HasFreeSlot(id) || !s.state.IsMachineGrantable(id) {
-			continue
-		}
-		if spare[machine.Pool] == nil {
-			spare[machine.Pool] = make([][]region.MachineID, len(s.plan.Domains))
-		}
-		spare[machine.Pool][machine.Domain] = append(spare[machine.Pool][machine.Domain], id)
-	}
-	return spare
 }
 
 // placeService returns the number of replacements that it has created, which is at most missingCount.
@@ -131,49 +127,75 @@ func (s *Scheduler) nameReplacement(now clock.Instant, original region.InstanceI
 
 // findHost prefers a domain in which the replacement takes nothing from any priority. Successive calls rotate over the domains.
 func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) (region.MachineID, bool) {
-	r, service := &s.replacer, s.plan.GetService(original)
-	byDomain := round.spare[s.plan.Machines[s.plan.Instances[original].Machine].Pool]
+	r, id, hosts := &s.replacer, s.plan.GetServiceID(original), s.replacer.hosts
+	service, blocked := &s.plan.Services[id], s.getBlockedHosts(round, id)
+	exclusions := append(hosts.listExclusions(original, s.state.ListLocalEdges(id)), round.unavailable, blocked)
 	for _, priority := range []int{priorityCount, priorityCount - 1, service.EffectivePriority} {
-		for range byDomain {
-			domain := r.nextDomain % region.DomainID(len(byDomain))
-			r.nextDomain = domain + 1
-			if len(byDomain[domain]) == 0 || !round.room.fits(domain, priority, s.plan.GetServiceID(original), 0) {
-				continue
+		isFull := func(domain region.DomainID) bool { return !round.room.fits(domain, priority, id, 0) }
+		for _, span := range [][2]uint{{r.nextPosition, uint(len(hosts.machines))}, {0, r.nextPosition}} {
+			for position := findPosition(exclusions, span[0], span[1]); position < span[1]; {
+				path := s.plan.GetDomainPath(hosts.machines[position])
+				fullCount := 0 // the leaf, and those of its ancestors that are full too
+				for fullCount < len(path) && isFull(path[fullCount]) {
+					fullCount++
+				}
+				end := hosts.domainEnds[path[max(0, fullCount-1)]]
+				if fullCount == 0 {
+					if best := s.findBestMachine(round, blocked, exclusions, position, end, original); best < end {
+						r.nextPosition = end
+						round.unavailable.Set(best)
+						round.room.take(path[0], service.StartWatts)
+						return hosts.machines[best], true
+					}
+				}
+				position = findPosition(exclusions, end, span[1])
 			}
-			index := s.findBestMachine(round.room.now, byDomain[domain], original)
-			if index < 0 {
-				continue
-			}
-			machine := byDomain[domain][index]
-			byDomain[domain] = slices.Delete(byDomain[domain], index, index+1)
-			round.room.take(domain, service.StartWatts)
-			return machine, true
 		}
 	}
 	return 0, false
 }
 
+func (s *Scheduler) getBlockedHosts(round *placementRound, service region.ServiceID) *bitset.BitSet {
+	var key []byte
+	for _, id := range s.state.ListLocalEdges(service) {
+		if edge := s.plan.Edges[id]; !edge.Soft {
+			key = fmt.Appendln(key, edge.To)
+		}
+	}
+	if round.blocked[string(key)] == nil {
+		round.blocked[string(key)] = s.replacer.hosts.newSet()
+	}
+	return round.blocked[string(key)]
+}
+
 // vacateSlot retires a replacement that waits for a dependency where one of original could start. It may be waiting
 // for that very service. A higher priority keeps its slot. It returns false if there is none.
 func (s *Scheduler) vacateSlot(now clock.Instant, round *placementRound, original region.InstanceID) bool {
-	r, id := &s.replacer, s.plan.GetServiceID(original)
-	priority := s.plan.Services[id].EffectivePriority
-	for index := range r.waiting.EachSet() {
-		service, current := &s.plan.Services[index], r.needs[region.ServiceID(index)]
-		if service.EffectivePriority < priority {
-			continue
+	r, id, end := &s.replacer, s.plan.GetServiceID(original), uint(len(s.plan.Machines))
+	if round.withoutPending == nil {
+		round.withoutPending = r.hosts.newSet().SetAll()
+		for index := range r.waiting.EachSet() {
+			for _, holder := range r.needs[region.ServiceID(index)].pending {
+				round.withoutPending.Clear(r.hosts.positions[s.state.GetPlacement(holder).Machine])
+			}
 		}
-		for _, holder := range current.pending {
-			host := s.state.GetPlacement(holder).Machine
+	}
+	priority := s.plan.Services[id].EffectivePriority
+	exclusions := append(r.hosts.listExclusions(original, s.state.ListLocalEdges(id)), round.withoutPending)
+	for position := findPosition(exclusions, 0, end); position < end; position = findPosition(exclusions, position+1, end) {
+		host := r.hosts.machines[position]
+		for _, holder := range s.state.ListHostedReplacements(host) {
+			index := s.plan.GetServiceID(holder)
+			service, current := &s.plan.Services[index], r.needs[index]
 			// The soft_timeout of a service runs only once it has a replacement.
-			isBehind := !s.services[index].isGateOpen && (s.services[id].isGateOpen || !s.hasHardDependencies(region.ServiceID(index)))
-			isWaiting := isBehind || s.awaitsOnMachine(host, region.ServiceID(index)) && !s.awaitsOnMachine(host, id)
-			if isWaiting && s.state.CanTakeSlot(holder, original) && !s.isHostBlocked(now, host, id) &&
+			isBehind := !s.services[index].isGateOpen && (s.services[id].isGateOpen || !s.hasHardDependencies(index))
+			isWaiting := isBehind || s.awaitsOnMachine(host, index) && !s.awaitsOnMachine(host, id)
+			if service.EffectivePriority >= priority && isWaiting && s.state.CanTakeSlot(holder, original) && slices.Contains(current.pending, holder) && !s.isHostBlocked(now, host, id) &&
 				!slices.Contains(r.commands.Retirements, holder) && round.room.fits(s.plan.Machines[host].Domain, priority, id, service.GetSteadyWatts()) {
 				r.commands.Retirements = append(r.commands.Retirements, holder)
 				current.retryTime = now.Add(getMaxPlacementDelay(s.speed) + 2*minRoundInterval) // after the next round of the beneficiary
-				r.needs[region.ServiceID(index)] = current
-				r.timers.Push(current.retryTime, region.ServiceID(index))
+				r.needs[index] = current
+				r.timers.Push(current.retryTime, index)
 				return true
 			}
 		}
@@ -185,19 +207,23 @@ func getMaxPlacementDelay(speed clock.Speed) time.Duration {
 	return max(minRoundInterval, speed.ToClock(maxPlacementDelay))
 }
 
-// findBestMachine returns an index into machines, or -1. It avoids a machine on which a start fails or hangs, since the
+// findBestMachine returns a position from start, or else end. It avoids a machine on which a start fails or hangs, since the
 // cause may be the machine, and one that lacks a soft dependency.
-func (s *Scheduler) findBestMachine(now clock.Instant, machines []region.MachineID, original region.InstanceID) int {
-	fallback, service := -1, s.plan.GetServiceID(original)
-	for index, machine := range machines {
-		switch {
-		case !s.state.CanHost(machine, original) || s.isHostBlocked(now, machine, service):
+func (s *Scheduler) findBestMachine(round *placementRound, blocked *bitset.BitSet, exclusions []*bitset.BitSet, start, end uint, original region.InstanceID) uint {
+	fallback, service, hosts := end, s.plan.GetServiceID(original), s.replacer.hosts
+	for position := start; position < end; position = findPosition(exclusions, position+1, end) {
+		switch machine := hosts.machines[position]; {
+		case !s.state.HasFreeSlot(machine) || !s.state.IsMachineGrantable(machine):
+			round.unavailable.Set(position)
+		case s.isHostBlocked(round.room.now, machine, service):
+			blocked.Set(position)
+		case !s.state.CanHost(machine, original):
 		case !s.hasUnclaimedSlot(machine) && !s.hasHardDependencies(service): // it may wait for the service whose slot it would take
 		case s.replacer.hasLeftHost.Test(uint(service)) && s.awaitsOnMachine(machine, service):
 		case !slices.ContainsFunc(s.plan.Machines[machine].Instances, s.isTroubled) && !s.state.LacksLocalDependency(machine, original, true):
-			return index
-		case fallback < 0:
-			fallback = index
+			return position
+		case fallback == end:
+			fallback, exclusions = position, slices.Concat(exclusions, hosts.listDependencyExclusions(original, s.state.ListLocalEdges(service), true))
 		}
 	}
 	return fallback

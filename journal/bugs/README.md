@@ -398,3 +398,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A caller waited on an added instance beside a free declared one](seed-caller-waits-on-an-added-instance.md)
 - [An added instance that the plan declared blocked its whole service](seed-declared-added-instance-blocks-its-service.md)
 - [A prepared scheduler kept the power of a removed instance that had exited](seed-prepared-scheduler-misses-an-exit.md)
+- [The choice of machines for replacements grew faster than the region](field-03-replacement-search.md)

@@ -9,7 +9,7 @@ var replacementMutations = []mutation{
 	},
 	{
 		regression, "no_slot_before_soft_timeout", "scheduler/replacement_placement.go",
-		" || !s.hasHardDependencies(region.ServiceID(index))",
+		" || !s.hasHardDependencies(index)",
 		"",
 		"rehearsal/simulation.TestSlotIsVacatedForAServiceThatWaitsOnlyForASoftDependency",
 	},
