@@ -34,7 +34,6 @@ MIN_PRECISION, MIN_RECALL = 0.9, 0.8
 # The second power cut begins this long after the end of the first recovery, and lasts as long.
 CUT_SECONDS = 120
 TIME_KEYS = ["settled_seconds", "priority0_seconds"]
-REFERENCE_FLAGS: list[str] = []
 COLUMNS = ["errors", "profile", "seed", "seconds", "reference_seconds", "ratio", "priority0_ratio", "second_ratio", "second_priority0_ratio",
            "needlessly_unserved", "longest_collapse_seconds", "precision", "recall", "hard_cycles", "unnamed_cycles", "false_cycles", "breaker_trips",
            "reference_breaker_trips", "attempt_count", "preemption_count", "reference_preemption_count", "violations", "meets_target"]
@@ -131,7 +130,7 @@ def meets_target(arguments: argparse.Namespace, row: Row) -> bool:
 
 def measure_region(arguments: argparse.Namespace, errors: str, profile: str, seed: int) -> Row:
     has_errors = errors != "none"
-    reference_command = [arguments.reference_lumen] if arguments.reference_lumen else [arguments.lumen, *REFERENCE_FLAGS]
+    reference_command = [arguments.reference_lumen] if arguments.reference_lumen else [arguments.lumen, "--disable-inference", "all"]
     with tempfile.TemporaryDirectory() as directory_name:
         directory = pathlib.Path(directory_name)
         subprocess.run([arguments.lumen, "generate", "--output", directory, "--profile", profile, "--seed", str(seed), "--scale", arguments.scale,

@@ -26,6 +26,9 @@ const (
 	ActionSetMinReady Action = "set_min_ready"
 	ActionStayOff     Action = "stay_off"
 	ActionAllowOn     Action = "allow_on"
+
+	ActionDisableInference Action = "disable_inference"
+	ActionEnableInference  Action = "enable_inference"
 )
 
 // Control is the body of POST /v1/controls.
@@ -42,6 +45,8 @@ type Control struct {
 	BudgetMilliwatts *int64 `json:"budget_milliwatts,omitempty"` // of set_budget
 	Dependency       string `json:"dependency,omitempty"`        // of waive
 	MinReady         int    `json:"min_ready,omitempty"`         // of set_min_ready
+	// Inferences is "observed-edges", "windows" or "all", for disable_inference and enable_inference.
+	Inferences string `json:"inferences,omitempty"`
 	// ObservedIndex is required by fence and stay_off, which are refused for a machine that has been heard after
 	// this ledger index. If it is 0, SubmitControl takes it from a dry run.
 	ObservedIndex uint64 `json:"observed_index,omitempty"`

@@ -55,6 +55,8 @@ const (
 	CauseRemovedMachine CauseKind = "removed_machine"
 	CauseNoRestartRoom  CauseKind = "no_restart_room" // a budget holds the admitted instances, but not the restart of each
 
+	CauseDisabledInference CauseKind = "disabled_inference"
+
 	CauseNoCaller        CauseKind = "no_caller"
 	CauseUnplannedCaller CauseKind = "unplanned_caller"
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/client"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
@@ -18,8 +19,9 @@ const targetHelp = "\n\nTARGET is a service, SERVICE/INDEX, a machine, a domain 
 type controlCommand struct {
 	action           client.Action
 	use, short, long string
-	argumentCount    int // the first is the target, which is the region if there is none
-	// parseValue reads the second argument.
+	argumentCount    int  // the first is the target, which is the region if there is none
+	hasNoTarget      bool // the target is the region, whatever the arguments
+	// parseValue reads the last argument.
 	parseValue func(control *client.Control, text string) error
 	// forceUsage and onlyUsage are empty if the control lacks that flag.
 	forceUsage, onlyUsage string
@@ -104,12 +106,31 @@ var setBudgetCommand = controlCommand{
 	},
 }
 
+func newInferenceCommand(action client.Action, verb, short, long string) *cobra.Command {
+	command := controlCommand{
+		action: action, use: verb + " observed-edges|windows|all", argumentCount: 1, hasNoTarget: true, short: short, long: long,
+		parseValue: func(control *client.Control, text string) error {
+			control.Inferences = text
+			_, err := ledger.ParseInferences(text)
+			return err
+		},
+	}.buildCommand()
+	command.ValidArgsFunction = cobra.FixedCompletions(append(ledger.AllInferences.ListNames(), "all"), cobra.ShellCompDirectiveNoFileComp)
+	return command
+}
+
 func init() {
 	for _, declared := range controlCommands {
 		registerCommand(declared.buildCommand)
 	}
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("budget", "Change power budgets", setBudgetCommand.buildCommand())
+	})
+	registerCommand(func() *cobra.Command {
+		return newCommandGroup("inference", "Turn observed edges and windows off and on",
+			newInferenceCommand(client.ActionDisableInference, "disable", "Follow only the manifest, without a kind of inference",
+				"It ends the waits and preemptions of that kind, and lasts across a power cut."),
+			newInferenceCommand(client.ActionEnableInference, "enable", "Turn a kind of inference on again", "Both kinds are on by default."))
 	})
 }
 
@@ -129,11 +150,11 @@ func (c controlCommand) buildCommand() *cobra.Command {
 		flags.BoolVar(&control.Release, "release", false, "give their run_watts to instances that a budget leaves out; they may then not fit again")
 	}
 	return connectLeader(command, func(ctx context.Context, operator *client.Operator, arguments []string) error {
-		if len(arguments) > 0 {
+		if len(arguments) > 0 && !c.hasNoTarget {
 			control.Target = arguments[0]
 		}
 		if c.parseValue != nil {
-			if err := c.parseValue(&control, arguments[1]); err != nil {
+			if err := c.parseValue(&control, arguments[len(arguments)-1]); err != nil {
 				return err
 			}
 		}

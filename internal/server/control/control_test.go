@@ -68,6 +68,7 @@ func TestResolveRejectsInvalidRequests(t *testing.T) {
 		{client.Control{Action: client.ActionSetBudget, Target: "site", BudgetMilliwatts: new(int64(math.MaxInt64))}, "needs budget_milliwatts"},
 		{client.Control{Action: client.ActionSetMinReady, Target: "web"}, "at least 1, not 0"},
 		{client.Control{Action: client.ActionWaive, Target: "web", Dependency: "absent"}, "absent"},
+		{client.Control{Action: client.ActionDisableInference, Target: "region"}, `inference "" is unknown`},
 		{client.Control{Action: client.ActionFence, Target: "m2"}, "fence needs observed_index"},
 		{client.Control{Action: client.ActionStayOff, Target: "m2", ObservedIndex: 3}, "stay_off needs observed_index"},
 	} {
@@ -92,6 +93,8 @@ func TestEffectNamesTheOutcomeAndItsRisks(t *testing.T) {
 		"run lumen allow-on machine/m2 first":                               {Action: client.ActionStayOff, Target: "m2"},
 		"starts without waiting for cache []":                               {Action: client.ActionWaive, Target: "web", Dependency: "cache"},
 		"min_ready 1, was 2; 0 ready; the declared 2 returns":               {Action: client.ActionSetMinReady, Target: "web", MinReady: 1},
+		"windows: off until lumen inference enable":                         {Action: client.ActionDisableInference, Target: "region", Inferences: "windows"},
+		"that inference is not disabled":                                    {Action: client.ActionEnableInference, Target: "region", Inferences: "all"},
 		"the region is not in standby":                                      {Action: client.ActionArm, Target: "region"},
 	} {
 		request.DryRun = true

@@ -56,6 +56,13 @@ func DescribeEffect(state *ledger.State, command *ledger.Control) (effect Effect
 			"hard edges to it stay in force")
 	case ledger.ActionSetMinReady:
 		effect = describeMinReady(state, command)
+	case ledger.ActionDisableInference:
+		effect.Summary = fmt.Sprintf("%s: off until lumen inference enable, even after a power cut", command.Inferences)
+		effect.addWarning(!state.IsInferenceEnabled(command.Inferences), "that inference is already disabled")
+		effect.addWarning(state.IsInferenceEnabled(command.Inferences), "the starts that it delays are released at once, within the declared limits")
+	case ledger.ActionEnableInference:
+		effect.Summary = fmt.Sprintf("%s: on", command.Inferences)
+		effect.addWarning(state.DisabledInferences()&command.Inferences == 0, "that inference is not disabled")
 	case ledger.ActionHandover:
 		effect.Summary = "standby: the gates open, stop orders end, and Lumen only probes"
 		effect.addWarning(state.IsStandby(), "the region is already in standby")

@@ -79,6 +79,8 @@ func Resolve(state *ledger.State, request *client.Control) (command ledger.Contr
 		if request.MinReady < 1 {
 			return command, fmt.Errorf("set_min_ready needs a min_ready of at least 1, not %d", request.MinReady)
 		}
+	case ledger.ActionDisableInference, ledger.ActionEnableInference:
+		command.Inferences, err = ledger.ParseInferences(request.Inferences)
 	case ledger.ActionWaive:
 		command.Dependency, err = findService(state.Plan(), request.Dependency)
 	case ledger.ActionFence, ledger.ActionStayOff:

@@ -25,6 +25,13 @@ func (d *Diagnosis) listHolds() []client.Cause {
 	holds = append(holds, d.listMinReadyHolds(d.state.ListLoweredServices()...)...)
 	holds = append(holds, d.listStayOffHolds()...)
 	holds = append(holds, d.listRemovedMachineHolds()...)
+	if disabled := d.state.DisabledInferences(); disabled != 0 {
+		holds = append(holds, client.Cause{
+			Kind: client.CauseDisabledInference, Subject: d.describeSubject(target.Region, 0),
+			Summary:  formatText("inference is off for %s, also after a power cut%s", disabled, d.attributeOrder(ledger.ActionDisableInference)),
+			Remedies: []client.Remedy{newSuggestion("when the reason for that is gone", "inference is safe again", "inference", "enable", disabled.String())},
+		})
+	}
 	holds = append(holds, d.listRestartRoomHolds()...)
 	holds = append(holds, d.listUnplannedCallers(target.Target{Kind: target.Region})...)
 	// Without a normal scheduler nothing waits at a gate, and only a handover shows that there is one.

@@ -107,3 +107,9 @@ func TestDecisionCountsOnlyInstancesThatCanStart(t *testing.T) {
 		t.Errorf("expected no move while each machine has the port in use:\n%s", text)
 	}
 }
+
+func TestDisabledInferenceIsAHold(t *testing.T) {
+	l := newTrackedLedger(t, " [{name: db, machines: [m1]}]")
+	l.applyControl(ledger.Control{Action: ledger.ActionDisableInference, Target: target.Target{Kind: target.Region}, Inferences: ledger.InferenceWindows})
+	expectInOrder(t, fmt.Sprint(l.diagnoseAt(0).GetProgress().Holds), "inference is off for windows", "lumen inference enable windows ")
+}
