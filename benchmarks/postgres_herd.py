@@ -5,7 +5,7 @@ Each client needs one query of about half a second of CPU time, and repeats it a
 of 60 none ever does. All also depend on an idle Redis server. It needs root, PostgreSQL, Redis, and $LUMEN and $LUMEND.
 
 Clients:  cancelling   statement_timeout ends a query. The server's probe passes throughout.
-          abandoning   The client closes its connection, and the query goes on. Those fill max_connections, so that the probe fails.
+          abandoning   The client closes its connection, and the query goes on. Those fill max_connections, which the probe also needs.
           one-service  As cancelling, but the clients are one service instead of 20.
 Modes:    on           The defaults.
           failover     The leader is killed when a quarter of the clients is ready, and stays down.
