@@ -261,6 +261,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A crash loop lost power that nobody was waiting for](reading-crash-loop-yields-needlessly.md)
 - [Failing replacements displaced each other from one spare slot](reading-replacements-displace-each-other.md)
 - [Region 3,286 of the liveness search stalls](reading-stall-of-region-3286.md)
+- [`lumen recover` ended standby, and left old nodes running](repair-140-recover-ends-standby.md)
 - [An outage ended the stop on a machine that was only cut off](outage-ends-stop-of-silent-machine.md)
 - [A live machine's `idle_watts` ended with its revocation](reading-idle-watts-of-revoked-machine.md)
 - [An old certificate was accepted again when its machine got the same row](repair-22-old-certificate-after-row-reuse.md)
