@@ -109,6 +109,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Figures of the first release](first-release-figures.md)
 - [Where the time went at b72c9077](starting-point.md)
 - [Where the time goes with 2,000 real machines on one host](fleet-on-one-host.md)
+- [Where the time goes with 40,000 real machines](full-fleet.md)
 - [A checker that is sound and still strict](checker.md)
 - [What the simulation models](simulation-model.md)
 - [One seeded simulation of the whole protocol](protocol-simulation.md)

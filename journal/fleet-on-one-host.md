@@ -14,6 +14,8 @@ The simulation takes 350.5 s, and the target is 1.05 times that. The limit is 31
 | `3e1574df` | 359.9 | 1.027 | 28 | 0.00% | 99.98% | 0.63 s | 1,037 |
 | `b72c9077` | 62% ready at 660 s | over 1.88 | 7,966 | 52% | 37% | 27 s | 5,499 |
 | `3e1574df` | 366.2 | 1.045 | 889 | 0.04% | 99.48% | 0.33 s | 1,088 |
+| `b72c9077` | 34% ready at 480 s | over 1.37 | 855 | 54% | 22% | 38 s | 3,757 |
+| `5e3de921` | 357.0 | 1.019 | 32 | 0.00% | 99.95% | 0.24 s | 1,013 |
 
 No run had a violation or a duplicate start. The margin is thin: two such fleets at once, at `2b4e0d51`, took 1.049 and 1.056 times the simulation. Without back-pressure and the runtime's tuning, one took 1.058.
 

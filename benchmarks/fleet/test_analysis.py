@@ -6,7 +6,7 @@ import unittest
 
 import numpy
 
-from analysis.checks import check_records
+from analysis.checks import Checker, check_records
 from analysis.ledger import count_events, find_resumption
 from analysis.region import Region
 from analysis.results import FAILURE, LAUNCH, RECORD_TYPE, SUCCESS, get_real_times
@@ -42,7 +42,7 @@ def build_records(changes=None, additions=()):
 
 class CheckTest(unittest.TestCase):
     def assert_violations(self, expected, records, tolerance_ms=0, **region_options):
-        result = check_records(build_region(**region_options), records, tolerance_ms)
+        result = check_records(Checker(build_region(**region_options), records, tolerance_ms))
         self.assertEqual({rule: count for rule, count in result["violations_by_rule"].items() if count}, expected, result["first_violations"])
         self.assertEqual(result["violation_count"], sum(expected.values()))
         return result
@@ -95,6 +95,14 @@ class CheckTest(unittest.TestCase):
         self.assert_violations({"start_limit": 1}, build_records({"db/1": (499, 1500)}), db_limits={"max_starts": 1})
         self.assert_violations({"start_limit": 1}, build_records(), db_limits={"max_dependent_starts": 1})
         self.assert_violations({"start_limit": 1}, build_records({"web/1": (1499, 4000)}), machine_max_starts="1", rack_watts=1000)
+
+    def test_full_budget_or_limit_restricts_its_rows(self):
+        for options, instance, time_ms, expected in (({}, "web/0", 3000, True), ({}, "web/0", 5000, False), ({"rack_watts": 1000}, "web/0", 3000, False),
+                                                     ({"rack_watts": 1000, "db_limits": {"max_dependent_starts": 2}}, "web/0", 3000, True),
+                                                     ({"rack_watts": 1000, "db_limits": {"max_dependent_starts": 2}}, "db/0", 3000, False)):
+            checker = Checker(build_region(**options), build_records(), 0)
+            check_records(checker)
+            self.assertEqual(checker.is_limited(ROWS[instance], time_ms), expected, (options, instance, time_ms))
 
 
 class FigureTest(unittest.TestCase):

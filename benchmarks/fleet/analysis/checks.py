@@ -17,13 +17,23 @@ from common import Json
 # A grant leaves the start limits after 30 s of suspension, which can begin a few seconds before its launch.
 START_LIMIT_MS = 20_000
 EXAMPLE_COUNT = 3
+# The records lack the grants that are on their way, so a limit can bind before the processes fill it.
+LIMITED_SHARE, LIMITED_SPAN_MS = 0.95, 1000
 
 
-def find_peak(begin_ms: numpy.ndarray, end_ms: numpy.ndarray, amounts: numpy.ndarray) -> float:
-    """Returns the highest sum of amounts over intervals that include their beginning and exclude their end."""
-    is_used = begin_ms < end_ms
-    changes = numpy.concatenate([-amounts[is_used], amounts[is_used]])
-    return float(numpy.cumsum(changes[numpy.argsort(numpy.concatenate([end_ms[is_used], begin_ms[is_used]]), kind="stable")]).max(initial=0))
+class Usage:
+    """The use of one budget or limit over time: base, and the amounts of intervals that include their beginning and exclude their end."""
+
+    def __init__(self, capacity: float, begin_ms: numpy.ndarray, end_ms: numpy.ndarray, amounts: numpy.ndarray, base: float = 0) -> None:
+        is_used = begin_ms < end_ms
+        times_ms = numpy.concatenate([[-numpy.inf], end_ms[is_used], begin_ms[is_used]])
+        order = numpy.argsort(times_ms, kind="stable")
+        self.capacity, self.times_ms = capacity, times_ms[order]
+        self.levels = numpy.cumsum(numpy.concatenate([[base], -amounts[is_used], amounts[is_used]])[order])
+
+    def find_peak(self, begin_ms: float = -numpy.inf, end_ms: float = numpy.inf) -> float:
+        first, last = numpy.searchsorted(self.times_ms, [begin_ms, end_ms], side="right")
+        return float(self.levels[first - 1:last].max())
 
 
 def group_positions(keys: numpy.ndarray, key_count: int) -> list[numpy.ndarray]:
@@ -39,6 +49,9 @@ class Checker:
         self.launches, self.attempts = records[records["kind"] == LAUNCH], records[records["kind"] != LAUNCH]
         self.attempts_by_machine = group_positions(region.machine_of[self.attempts["row"]], len(region.machines))
         self.domain_shares: dict[str, float] = {}
+        # The budgets and limits that the checks have found, by what they restrict.
+        self.machine_usages: list[list[Usage]] = [[] for _ in region.machines]
+        self.service_usages: dict[str, list[Usage]] = {name: [] for name in region.services}
 
     def check_order(self) -> Iterator[str]:
         gate_ms = self.timeline.hard_gate_ms
@@ -76,9 +89,12 @@ class Checker:
             if not (machines := members[domain["name"]]):
                 continue
             selected = numpy.concatenate([self.attempts_by_machine[machine] for machine in machines])
-            watts = sum(float(region.machines[machine].get("idle_watts") or 0) for machine in machines) + find_peak(
-                numpy.tile(begin_ms[selected], 2), numpy.concatenate([warm_ms[selected], exit_ms[selected]]),
-                numpy.concatenate([start_watts[selected] - run_watts[selected], run_watts[selected]]))
+            usage = Usage(domain["budget_watts"], numpy.tile(begin_ms[selected], 2), numpy.concatenate([warm_ms[selected], exit_ms[selected]]),
+                          numpy.concatenate([start_watts[selected] - run_watts[selected], run_watts[selected]]),
+                          sum(float(region.machines[machine].get("idle_watts") or 0) for machine in machines))
+            for machine in machines:
+                self.machine_usages[machine].append(usage)
+            watts = usage.find_peak()
             self.domain_shares[domain["name"]] = watts / domain["budget_watts"]
             if round(watts, 3) > domain["budget_watts"]:
                 yield f"domain {domain['name']} drew {watts:.3f} W, above its budget_watts {domain['budget_watts']}"
@@ -86,24 +102,34 @@ class Checker:
     def check_start_limits(self) -> Iterator[str]:
         region, attempts = self.region, self.attempts
         by_service = dict(zip(region.services, group_positions(region.service_of[attempts["row"]], len(region.services))))
-        by_dependency = collections.defaultdict(list)
+        dependents = collections.defaultdict(list)
         for name, edges in region.edges.items():
             for dependency in {edge["service"] for edge in edges if edge["kind"] == "hard"}:
-                by_dependency[dependency].append(by_service[name])
-        limits = [(f"max_starts of machine {machine['name']}", machine.get("max_starts"), [selected]) for machine, selected in zip(region.machines, self.attempts_by_machine)]
+                dependents[dependency].append(name)
+        limits = [(f"max_starts of machine {machine['name']}", machine.get("max_starts"), [selected], [usages])
+                  for machine, selected, usages in zip(region.machines, self.attempts_by_machine, self.machine_usages)]
         for name, service in region.services.items():
-            limits += [(f"max_starts of {name}", service.get("max_starts"), [by_service[name]]),
-                       (f"max_dependent_starts of {name}", service.get("max_dependent_starts"), by_dependency[name])]
-        for description, limit, selections in limits:
+            for key, limited in (("max_starts", [name]), ("max_dependent_starts", dependents[name])):
+                limits.append((f"{key} of {name}", service.get(key), [by_service[other] for other in limited], [self.service_usages[other] for other in limited]))
+        for description, limit, selections, usage_lists in limits:
             if int(limit or 0) and selections:
                 selected = attempts[numpy.concatenate(selections)]
-                count = find_peak(selected["start_ms"] + self.tolerance_ms, numpy.minimum(selected["end_ms"], selected["start_ms"] + START_LIMIT_MS), numpy.ones(len(selected)))
+                begin_ms, ones = selected["start_ms"] + self.tolerance_ms, numpy.ones(len(selected))
+                usage = Usage(int(limit), begin_ms, selected["end_ms"], ones)
+                for usages in usage_lists:
+                    usages.append(usage)
+                count = Usage(int(limit), begin_ms, numpy.minimum(selected["end_ms"], selected["start_ms"] + START_LIMIT_MS), ones).find_peak()
                 if count > int(limit):
                     yield f"{count:.0f} instances were starting at once, above {description}, {limit}"
 
+    def is_limited(self, row: int, time_ms: float) -> bool:
+        """Reports whether a budget or limit of row was nearly full just after time_ms. check_records must have run."""
+        usages = self.machine_usages[self.region.machine_of[row]] + self.service_usages[self.region.service_names[self.region.service_of[row]]]
+        return any(usage.find_peak(time_ms, time_ms + LIMITED_SPAN_MS) >= LIMITED_SHARE * usage.capacity for usage in usages)
 
-def check_records(region: Region, records: numpy.ndarray, tolerance_ms: int) -> Json:
-    checker = Checker(region, records, tolerance_ms)
+
+def check_records(checker: Checker) -> Json:
+    region, tolerance_ms = checker.region, checker.tolerance_ms
     checks = {"order": checker.check_order, "uniqueness": checker.check_uniqueness, "answer": checker.check_answers,
               "budget": checker.check_budgets, "start_limit": checker.check_start_limits}
     violations = {rule: list(check()) for rule, check in checks.items()}

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy
 
 from analysis import schedule
-from analysis.checks import check_records
+from analysis.checks import Checker, check_records
 from analysis.ledger import count_events, describe_failover
 from analysis.region import load_region
 from analysis.resources import describe_period, sum_counts
@@ -75,7 +75,8 @@ def compute_figures(work: Path, results_directory: Path, clock_tolerance_ms: int
     phases["simulated"]["agent_started"] = schedule.compute_quantiles(region.boot_ms[numpy.isfinite(region.boot_ms)])
     hosts = {role: describe_hosts(results.list_summaries(role), origin_seconds, tail_seconds, end_seconds) for role in ("machines", "ledger")}
 
-    return check_records(region, results.records, clock_tolerance_ms) | describe_grants(results, origin_seconds) | {
+    checker = Checker(region, results.records, clock_tolerance_ms)
+    return check_records(checker) | describe_grants(results, origin_seconds) | {
         "run": settings | {"disk_state": disk_state, "origin_seconds": round(origin_seconds, 3), "end_seconds": round(end_seconds, 1),
                            "real_ready_count": int(numpy.isfinite(real.ready_ms).sum())},
         "serving": {"real_seconds": real_seconds, "simulated_seconds": simulation["settled_seconds"], "ratio": divide(real_seconds, simulation["settled_seconds"]),
@@ -83,7 +84,7 @@ def compute_figures(work: Path, results_directory: Path, clock_tolerance_ms: int
                     "cpu_bound_seconds": divide(sum(hosts["machines"]["cpu_seconds"].values()), hosts["machines"]["cpu_count"])},
         "status_calls": {"count": results.operator["status_call_count"], "current_count": results.operator["current_status_count"]},
         "phases": phases, "hosts": hosts, "lookups": describe_lookups(results, origin_seconds),
-        "first_launch": schedule.describe_first_launches(real, simulated),
+        "first_launch": schedule.describe_first_launches(real, simulated, lambda row: checker.is_limited(row, real.gate_ms[row] + 1000 * origin_seconds)),
         "launch_rate": schedule.describe_launch_rate(real.launch_ms, len(rows)),
         "waits": {"real": schedule.describe_waits(real, rows, 1000 * tail_seconds), "simulated": schedule.describe_waits(simulated, rows, 1000 * simulated_p90)},
         "tail": schedule.describe_tail(real, simulated, rows, 1000 * real_p90 - 1 if real_p90 else math.inf, 1000 * end_seconds),

@@ -43,7 +43,8 @@ def format_duration(figures: Json) -> str:
 def format_phases(figures: Json) -> list[str]:
     phases, first_launch = figures["phases"], figures["first_launch"]
     requests = {"All lookups of one instance": figures["lookups"]["one_instance"], "Gate to a service's first launch": first_launch["all"],
-                "The same, where no limit binds in the simulation": first_launch["no_limit"], "The same, simulated": first_launch["simulated"],
+                "The same, where no limit binds in the simulation": first_launch["no_simulated_limit"], "The same, where none binds in either run": first_launch["no_limit"],
+                "The same, simulated": first_launch["simulated"],
                 "The same, real minus simulated": first_launch["above_simulated"]}
     return [format_table(["phase of a machine, s", "50%", "90%", "last", "simulated 50%", "90%", "last"],
                          [[phase, *(phases[run][phase][key] for run in phases for key in ("p50", "p90", "max"))] for phase in ("agent_started", "first_launch", "last_instance_ready")]),

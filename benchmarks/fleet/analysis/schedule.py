@@ -2,6 +2,7 @@
 
 import collections
 import math
+from collections.abc import Callable
 
 import numpy
 
@@ -61,10 +62,12 @@ def describe_tail(real: Timeline, simulated: Timeline, rows: numpy.ndarray, begi
             "services": collections.Counter(real.region.service_names[index] for index in real.region.service_of[last_rows]).most_common(3)}
 
 
-def describe_first_launches(real: Timeline, simulated: Timeline) -> Json:
-    """Returns the times from a gate's opening to its service's first launch."""
+def describe_first_launches(real: Timeline, simulated: Timeline, is_limited: Callable[[int], bool]) -> Json:
+    """Returns the times from a gate's opening to its service's first launch. is_limited judges a row at the opening of its real gate."""
     real_ms, simulated_ms = (numpy.array([timeline.get_first_launch_delay_ms(name) for name in real.deciding_rows]) for timeline in (real, simulated))
-    return {"all": compute_quantiles(real_ms), "no_limit": compute_quantiles(real_ms[simulated_ms <= UNLIMITED_DELAY_MS]),
+    is_free = simulated_ms <= UNLIMITED_DELAY_MS
+    is_free_in_both = is_free & [not is_limited(real.find_first_gate_row(name)) for name in real.deciding_rows]
+    return {"all": compute_quantiles(real_ms), "no_simulated_limit": compute_quantiles(real_ms[is_free]), "no_limit": compute_quantiles(real_ms[is_free_in_both]),
             "simulated": compute_quantiles(simulated_ms), "above_simulated": compute_quantiles(real_ms - simulated_ms)}
 
 

@@ -53,12 +53,15 @@ class Timeline:
         numpy.copyto(self.gate_ms[rows], open_ms, where=is_later)
         numpy.copyto(self.opening_rows[rows], opening_rows, where=is_later)
 
-    def get_first_launch_delay_ms(self, name: str) -> float:
-        """Returns the time from the service's first open gate to its first launch, or NaN unless a dependency opened that gate."""
+    def find_first_gate_row(self, name: str) -> int:
+        """Returns the row whose gate allowed the service's first launch."""
         rows = self.region.rows[name]
         group_size = self.region.get_min_ready(name) if self.region.services[name].get("start_together") else 1
-        row = rows.start + numpy.argsort(self.gate_ms[rows])[group_size - 1]
-        first_launch_ms = self.launch_ms[rows].min()
+        return rows.start + int(numpy.argsort(self.gate_ms[rows])[group_size - 1])
+
+    def get_first_launch_delay_ms(self, name: str) -> float:
+        """Returns the time from the service's first open gate to its first launch, or NaN unless a dependency opened that gate."""
+        row, first_launch_ms = self.find_first_gate_row(name), self.launch_ms[self.region.rows[name]].min()
         return first_launch_ms - self.gate_ms[row] if self.opening_rows[row] != NO_ROW and math.isfinite(first_launch_ms) else math.nan
 
     def find_serving_row(self, service_names: Collection[str], startable_count: int) -> int:
