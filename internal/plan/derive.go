@@ -17,6 +17,7 @@ import (
 // an error if the stored fields contradict each other.
 func (p *Plan) deriveFields() error {
 	p.hostedInstances, p.serviceInstances = map[region.MachineID][]region.InstanceID{}, map[region.ServiceID][]region.InstanceID{}
+	p.hasGatedService = slices.ContainsFunc(p.Services, func(service Service) bool { return service.Type == manifest.TypeGated })
 	// No step reads a field that another writes.
 	steps := []func() error{p.indexNames, p.deriveDomains, p.indexInstances, p.indexEdges}
 	return cmp.Or(parallel.Map(steps, func(derive func() error) error { return derive() })...)

@@ -18,14 +18,7 @@ func (p *Plan) ListGatedInstances(machine region.MachineID) (ids []region.Instan
 }
 
 // HasGatedService reports whether some machine may have callers.
-func (p *Plan) HasGatedService() bool {
-	for id := range p.Services {
-		if p.Services[id].Type == manifest.TypeGated {
-			return true
-		}
-	}
-	return false
-}
+func (p *Plan) HasGatedService() bool { return p.hasGatedService }
 
 // DeclaresGatedPlacement reports whether a declared gated instance has the service, machine and port of an added one. That
 // then counts also if its original is removed, since no caller will come for the declared one.

@@ -53,11 +53,12 @@ type Plan struct {
 	// HandoverAfter is as in manifest.Orchestrator.
 	HandoverAfter time.Duration
 
-	compact        *compactInstances           // nil unless it replaces the instance tables
-	hasSortedIDs   bool                        // instance IDs ascend by service, then by index, as they do until a plan change
-	machineDomains []region.DomainID           // by machine; unlike Machines, it fits in a core's cache
-	relayGroups    []*RelayGroup               // by machine
-	serviceIDs     map[string]region.ServiceID // by lowercase name
+	compact         *compactInstances           // nil unless it replaces the instance tables
+	hasSortedIDs    bool                        // instance IDs ascend by service, then by index, as they do until a plan change
+	machineDomains  []region.DomainID           // by machine; unlike Machines, it fits in a core's cache
+	relayGroups     []*RelayGroup               // by machine
+	serviceIDs      map[string]region.ServiceID // by lowercase name
+	hasGatedService bool                        // an idle agent asks each second
 
 	// These two hold only the machines and services that have removed instances.
 	hostedInstances  map[region.MachineID][]region.InstanceID

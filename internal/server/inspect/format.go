@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+	"golang.org/x/text/number"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/plan/target"
@@ -13,6 +14,11 @@ import (
 
 // formatText is fmt.Sprintf with thousands separators.
 func formatText(format string, arguments ...any) string {
+	for index, argument := range arguments {
+		if value, isFloat := argument.(float64); isFloat {
+			arguments[index] = number.Decimal(value) // %v would print a million with an exponent
+		}
+	}
 	return message.NewPrinter(language.English).Sprintf(format, arguments...)
 }
 
