@@ -50,6 +50,7 @@ func TestKeptGrantIsReturnedWithoutItsRecordOrUnderAnOrder(t *testing.T) {
 		"withdrawal": func(update *protocol.Update) { update.Delta.Words[0] = 0 },
 		"stop":       func(update *protocol.Update) { update.Assignments[0].Stops = update.Assignments[0].Grants },
 		"preemption": func(update *protocol.Update) { update.Assignments[0].Preemptions = update.Assignments[0].Grants },
+		"advice":     func(update *protocol.Update) { update.Assignments[0].Advisories = update.Assignments[0].Grants },
 		"hold":       func(update *protocol.Update) { update.Assignments[0].Held = []region.InstanceID{app} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,6 +80,7 @@ func TestReviewOfABlockedLaunch(t *testing.T) {
 		"withdrawal":              {func(u *protocol.Update) { u.Delta.Words[0] = 0 }, 0, false, false},
 		"stop":                    {func(u *protocol.Update) { u.Assignments[0].Stops = u.Assignments[0].Grants }, 0, false, false},
 		"preemption":              {func(u *protocol.Update) { u.Assignments[0].Preemptions = u.Assignments[0].Grants }, 0, false, false},
+		"advisory preemption":     {func(u *protocol.Update) { u.Assignments[0].Advisories = u.Assignments[0].Grants }, 0, false, false},
 		"hold":                    {func(u *protocol.Update) { u.Assignments[0].Held = []region.InstanceID{app} }, 0, false, false},
 		"handover":                {func(u *protocol.Update) { u.Assignments[0].Owner = ledger.OwnerScheduler }, 0, false, false},
 		"plan change":             {func(u *protocol.Update) { u.Plans.FirstGeneration = 2 }, 0, false, false},

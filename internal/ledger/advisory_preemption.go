@@ -35,6 +35,7 @@ var preemptionRules = [...]struct {
 	inference         Inferences
 	getFirstSpareTime func(startEstimate time.Duration) time.Duration
 }{
+	{name: "none"},
 	PreemptionOverload: {"overload", InferenceWindows, func(time.Duration) time.Duration { return firstOverloadSpareTime }},
 	PreemptionYield:    {"yield", InferenceObservedEdges, func(startEstimate time.Duration) time.Duration { return startEstimate + firstYieldMargin }},
 }

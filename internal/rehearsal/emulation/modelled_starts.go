@@ -78,3 +78,20 @@ func (e *Emulator) markReadyInCollapse(now clock.Instant, instance region.Instan
 	e.reportPhase(now, instance, phase, history.ProcessReady, history.ProcessUnready)
 	e.config.NoteFailingProbes(e.GetState(instance).Grant)
 }
+
+// EndErrors continues as if the scenario had neither dependencies nor capacities. Each start then takes its whole duration again.
+func (e *Emulator) EndErrors(now clock.Instant) {
+	e.starts = nil
+	for service := range e.dependencies.services {
+		if e.dependencies.services[service].failsProbes {
+			e.setServiceProbes(now, region.ServiceID(service), false)
+		}
+	}
+	for machine := range region.MachineID(len(e.config.Plan.Machines)) {
+		for _, id := range e.ListHosted(machine) {
+			if process := e.processes.Get(id); process.phase == region.PhaseStarting && !process.awaitsQuorum && !process.awaitsDependency {
+				e.setTimer(now, id, startFinished, e.getRemainingDuration(id))
+			}
+		}
+	}
+}

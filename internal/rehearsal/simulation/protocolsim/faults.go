@@ -98,6 +98,9 @@ func (s *simulation) runFaults() {
 	if s.settings.hasPowerEvidence {
 		s.faults.enabledKinds = append(s.faults.enabledKinds, drawPermutation(s.random, powerEvidenceFaultKinds)[:s.random.drawInt(1, 2)]...)
 	}
+	if s.settings.hasWrongManifest && s.random.drawChance(0.3) {
+		s.faults.enabledKinds = append(s.faults.enabledKinds, inferenceFaultKind)
+	}
 	for _, domain := range s.plan.Domains {
 		s.faults.budgets = append(s.faults.budgets, domain.Budget)
 	}
@@ -113,6 +116,7 @@ func (s *simulation) runFaults() {
 	for s.extendFaults(s.settings.faultPhase); s.now < s.faults.endTime && s.result.Failure == nil; {
 		s.runUntil(s.faults.endTime)
 	}
+	s.endErrors()
 	s.writeTrace("the faults have ended")
 }
 

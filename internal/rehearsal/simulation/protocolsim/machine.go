@@ -219,8 +219,7 @@ func (s *simulation) flushAgent(m *machine, now clock.Instant) clock.Instant {
 		s.preemptProcess(m, grant, region.PhaseExited)
 	}
 	for _, grant := range output.Advisories {
-		s.result.Counts["advisory_preemption"]++
-		s.preemptProcess(m, grant, region.PhaseReturned)
+		s.advisePreemption(m, grant)
 	}
 	for _, grant := range output.Launches {
 		s.noteStep(m.process, "launch")

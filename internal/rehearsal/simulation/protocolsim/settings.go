@@ -24,6 +24,7 @@ type settings struct {
 	reclaimsRows            bool
 	changesIdentities       bool
 	beginsWithoutUIDs       bool
+	hasWrongManifest        bool
 	hasTwoBuilds            bool // see hasFormerBuild
 	hasReplacements         bool // replacementFaultKinds occur too
 

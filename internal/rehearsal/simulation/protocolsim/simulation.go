@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lumen.example/lumen.git/internal/base/clock"
+	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
@@ -98,6 +99,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		digest: xxhash.New(), trace: trace, result: Result{Counts: map[string]int{}},
 	}
 	s.settings = drawSettings(s.random)
+	s.settings.hasWrongManifest, seed = seed >= WrongManifestSeedOffset, seed%WrongManifestSeedOffset
 	s.settings.hasOperator, s.settings.hasPlanChanges = seed >= FirstOperatorSeed, seed >= FirstPlanChangeSeed
 	s.settings.hasTwoBuilds = seed%5 == 0
 	s.settings.hasReplacements = seed >= FirstReplacementSeed
@@ -127,6 +129,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if seed%FirstOperatorSeed >= PreparationSeedOffset || s.settings.hasAutomaticHandover && seed%2 == 1 {
 		addPreparations(s.random, s.manifest, s.scenario)
 	}
+	if s.settings.hasWrongManifest {
+		s.declareErrors()
+	}
 	return s
 }
 
@@ -135,8 +140,11 @@ func (s *simulation) buildRegion() {
 		s.plan = s.plan.WithoutUIDs()
 	}
 	s.plans = planState{versions: []*plan.Plan{s.plan}, encoded: map[plan.Revision][]byte{}, isFinal: map[plan.Revision]bool{{}: true}}
-	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: s.scenario, Detail: history.DetailProtocol})
-	s.emulator = emulation.New(emulation.Config{Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState, LookUp: s.sendLookup})
+	s.observer = rehearsal.NewObserver(rehearsal.Config{Manifest: s.manifest, Scenario: withoutErrors(s.scenario), Detail: history.DetailProtocol})
+	s.emulator = emulation.New(emulation.Config{
+		Plan: s.plan, Scenario: s.scenario, Speed: 1, Record: s.recordEvent, Report: s.reportState,
+		LookUp: s.sendLookup, NoteFailingProbes: func(region.Grant) { s.result.Counts["probe failed by a collapse"]++ },
+	})
 	s.invariants = newInvariantState()
 	s.addNodes()
 	s.addMachines()

@@ -79,20 +79,28 @@ func TestSeedsWithPlanChangesInStandby(t *testing.T) {
 func TestSeedsWithGatedServices(t *testing.T) { checkSeeds(t, FirstGatedSeed) }
 
 func TestSeedsWithReusedIDs(t *testing.T) {
-	checkSeedsReach(t, ReclaimSeedOffset, "reused instance ID", "reused machine ID", "reused service ID")
+	checkSeedsReach(t, firstPlanChangeSeeds, ReclaimSeedOffset, "reused instance ID", "reused machine ID", "reused service ID")
 }
 
 // P3: no UID has two live processes.
 func TestSeedsWithChangedIdentities(t *testing.T) {
-	checkSeedsReach(t, ReclaimSeedOffset+IdentitySeedOffset, "migration to UIDs", "UID at another port", "UID on another machine", "UID on a renamed machine")
+	checkSeedsReach(t, firstPlanChangeSeeds, ReclaimSeedOffset+IdentitySeedOffset, "migration to UIDs", "UID at another port", "UID on another machine", "UID on a renamed machine")
 }
 
-// checkSeedsReach runs each kind of seed with plan changes from seedOffset on, and expects each of countNames to occur.
-func checkSeedsReach(t *testing.T, seedOffset uint64, countNames ...string) {
+func TestSeedsWithAWrongManifest(t *testing.T) {
+	checkSeedsReach(t, slices.Concat(firstPlanChangeSeeds, []uint64{0, FirstOperatorSeed}), WrongManifestSeedOffset+*firstSeed-1,
+		"lookup of an unready service", "collapse", "control disable_inference")
+}
+
+// firstPlanChangeSeeds has the first of each kind of seed with plan changes.
+var firstPlanChangeSeeds = []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed, FirstGatedSeed}
+
+// checkSeedsReach runs seeds from seedOffset above each of firstSeeds, and expects each of countNames to occur.
+func checkSeedsReach(t *testing.T, firstSeeds []uint64, seedOffset uint64, countNames ...string) {
 	testsupport.SkipIfShort(t)
 	counts := map[string]int{}
-	for _, first := range []uint64{FirstPlanChangeSeed, FirstPlanChangeSeed + PreparationSeedOffset, FirstReplacementSeed, FirstGatedSeed} {
-		for offset, result := range runSeeds(first+seedOffset, *seedCount/4) {
+	for _, first := range firstSeeds {
+		for offset, result := range runSeeds(first+seedOffset, *seedCount/uint64(len(firstSeeds))) {
 			for _, name := range countNames {
 				counts[name] += result.Counts[name]
 			}

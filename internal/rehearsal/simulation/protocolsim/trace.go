@@ -24,6 +24,9 @@ func (s *simulation) recordEvent(event history.Event) {
 	if s.trace != nil {
 		s.traceEvent(&event)
 	}
+	if event.Kind == history.CollapseBegin {
+		s.result.Counts["collapse"]++
+	}
 	s.observer.Observe(event)
 	if s.result.Failure == nil && s.observer.GetProgress().Violations > 0 {
 		s.reportFailure("a promise is broken") // Run replaces this with the checker's report
@@ -77,6 +80,7 @@ func (s *simulation) traceInputs() {
 	for id, service := range s.plan.Services {
 		s.writeTrace("service %+v on %v, starts %v", service, s.manifest.Services[id].Instances, s.scenario.Starts[id])
 	}
+	s.writeTrace("undeclared dependencies %+v, capacities %+v", s.scenario.Dependencies, s.scenario.Capacities)
 	s.writeTrace("edges %+v, broken %+v", s.plan.Edges, s.plan.BrokenEdges)
 }
 

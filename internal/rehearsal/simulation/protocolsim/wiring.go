@@ -119,6 +119,11 @@ func (s *simulation) sendRequest(client *process, role *subscriberRole, route fe
 			encoded.ViewForm = 0
 		}
 		receiveUpdate := func(now clock.Instant, update *protocol.Update) {
+			for i := range update.Assignments {
+				if s.hasFormerBuild(request.Probe.Nonce) {
+					update.Assignments[i].Advisories = nil
+				}
+			}
 			connection := &role.connections[index]
 			connection.HasUpdate, connection.HasHeardLeader = connection.IsConnected, connection.HasHeardLeader || update.HasLeader
 			// A reply to an earlier agent of the machine reaches the present one, if that has the same upstreams.
