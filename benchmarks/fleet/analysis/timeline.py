@@ -21,6 +21,8 @@ class Timeline:
         self.hard_gate_ms = numpy.full(region.row_count, -numpy.inf)
         # The gate also includes the machine's boot, and the soft edges for which the instance waited.
         self.gate_ms, self.opening_rows = region.boot_ms[region.machine_of], numpy.full(region.row_count, NO_ROW)
+        # A row that was launched before a soft dependency was ready has waited for a waiver, whose time the records lack.
+        self.is_waived = numpy.zeros(region.row_count, bool)
         self.local_rows: dict[str, numpy.ndarray] = {}
         for name in self.deciding_rows:
             for edge in region.edges[name]:
@@ -49,7 +51,8 @@ class Timeline:
         if edge["kind"] == "hard":
             self.hard_gate_ms[rows] = numpy.maximum(self.hard_gate_ms[rows], open_ms)
         else:
-            is_later &= open_ms <= self.launch_ms[rows]  # Otherwise its soft_timeout had passed.
+            self.is_waived[rows] |= open_ms > self.launch_ms[rows]
+            is_later &= open_ms <= self.launch_ms[rows]
         numpy.copyto(self.gate_ms[rows], open_ms, where=is_later)
         numpy.copyto(self.opening_rows[rows], opening_rows, where=is_later)
 
@@ -61,8 +64,10 @@ class Timeline:
 
     def get_first_launch_delay_ms(self, name: str) -> float:
         """Returns the time from the service's first open gate to its first launch, or NaN unless a dependency opened that gate."""
-        row, first_launch_ms = self.find_first_gate_row(name), self.launch_ms[self.region.rows[name]].min()
-        return first_launch_ms - self.gate_ms[row] if self.opening_rows[row] != NO_ROW and math.isfinite(first_launch_ms) else math.nan
+        rows, row = self.region.rows[name], self.find_first_gate_row(name)
+        first_row = rows.start + int(numpy.argmin(self.launch_ms[rows]))
+        is_timed = self.opening_rows[row] != NO_ROW and math.isfinite(self.launch_ms[first_row]) and not self.is_waived[first_row]
+        return self.launch_ms[first_row] - self.gate_ms[row] if is_timed else math.nan
 
     def find_serving_row(self, service_names: Collection[str], startable_count: int) -> int:
         """Returns the row whose readiness completed min_ready of these services, and 99% of the startable instances."""

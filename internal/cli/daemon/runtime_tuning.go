@@ -25,6 +25,10 @@ const (
 	minGCPercent, maxGCPercent = 10, 100
 	minGarbageBytes            = 3 << 20
 
+	// startupTime keeps maxGCPercent while the plan is decoded. The decoder bounds its own garbage, and 25 further
+	// collections of a growing heap would double the CPU time of a start (journal/full-fleet.md).
+	startupTime = 10 * time.Second
+
 	tuningInterval = time.Second
 )
 
@@ -35,7 +39,7 @@ func tuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		maxProcessors = min(maxProcessors, maxAgentProcessors)
 	}
-	processorCount, gcPercent := maxProcessors, minGCPercent
+	processorCount, gcPercent, startupEnd := maxProcessors, maxGCPercent, clock.Now().Add(startupTime)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for appliedPercent := 0; ; {
 		runtime.GOMAXPROCS(processorCount) // only a change stops the world
@@ -48,8 +52,11 @@ func tuneRuntime(ctx context.Context) {
 			return
 		}
 		cpuShare := float64(clock.ReadCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-beginCPUTime) / float64(clock.Now().Sub(beginTime))
-		metrics.Read(liveHeap)
-		processorCount, gcPercent = chooseProcessorCount(processorCount, maxProcessors, cpuShare), chooseGCPercent(liveHeap[0].Value.Uint64())
+		processorCount = chooseProcessorCount(processorCount, maxProcessors, cpuShare)
+		if beginTime >= startupEnd {
+			metrics.Read(liveHeap)
+			gcPercent = chooseGCPercent(liveHeap[0].Value.Uint64())
+		}
 	}
 }
 
