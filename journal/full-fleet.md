@@ -3,7 +3,7 @@
 **The questions that one host cannot answer.** One host holds 2,000 real machines. It cannot show how 40,000 real agents recover from the disks of a power cut, with the full plan, deltas of 2.1M records and 320 relay groups on a real network.
 Nor can it show the launch rate that the ledger and the feed sustain when 640 cores launch at once, or a failover at that rate.
 
-**Method** (real). [`benchmarks/fleet`](../benchmarks/fleet/README.md#many-hosts) with `lumen generate --hard-cycles 0 --seed 307` and `--divisor 6`. 39,800 agents and 2,089,674 service processes ran on 80 virtual hosts of 8 AMD EPYC cores and 32 GiB,
+**Method** (real). [`benchmarks/fleet`](../benchmarks/fleet/README.md) with `lumen generate --hard-cycles 0 --seed 307` and `--divisor 6`. 39,800 agents and 2,089,674 service processes ran on 80 virtual hosts of 8 AMD EPYC cores and 32 GiB,
 and each of 5 ledger nodes had another. 200 machines never booted. A software tunnel joined the hosts, and the same work took up to twice the CPU time on one host as on another.
 The disks were those of a power cut at 85% of a run with instant services, without their unsynced writes. An operator called `lumen status` each second. Each figure is of one run.
 [`b72c9077`](starting-point.md) ran another region of this shape, without warmups, at 1.47 times its simulation.
