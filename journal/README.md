@@ -54,6 +54,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [One soft_timeout clock for each target](soft-timeout.md)
 - [Starts that hold what their dependency needs](blocked-starts.md)
 - [Preemption on evidence](advisory-preemption.md)
+- [Recovering despite undeclared dependencies](observed-edges.md)
 - [A lower bound with power and start limits](tight-bound.md)
 - [Durations from earlier recoveries](recorded-durations.md)
 - [Explaining a simulated run](planning.md)

@@ -93,6 +93,11 @@ const (
 	RatingChanged    // Domain, Budget (the rating)
 	DomainPowerOff   // Domain, or region.NoDomain for the region; only where breakers are thermal
 	DomainPowerOn    // the same; it ends one DomainPowerOff
+
+	// What the ledger has stored about undeclared dependencies. Each ledger node records these.
+
+	EdgeObserved // LedgerIndex, Service and, as Digest, its dependency
+	EdgeDropped  // the same
 )
 
 // IsPreparation reports whether the kind is an event of a prepare command.

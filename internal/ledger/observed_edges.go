@@ -85,7 +85,7 @@ func IsObservable(compiled *plan.Plan, pair ServicePair) bool {
 }
 
 func (s *State) applyObservedEdges(added []ObservedEdge, dropped []ServicePair) {
-	if len(added)+len(dropped) == 0 || !s.HasRules(Version4) {
+	if len(added)+len(dropped) == 0 || !s.IsInferenceEnabled(InferenceObservedEdges) {
 		return
 	}
 	s.observedEdges = slices.Clone(s.observedEdges)

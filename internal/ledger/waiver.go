@@ -33,7 +33,7 @@ func (s *State) GetWaiver(edge plan.EdgeID) WaiverCause { return s.waivers[edge]
 // leader has a clock, so a timeout is taken on trust while the target is not ready.
 func (s *State) AcceptsWaiver(waiver Waiver) bool {
 	return s.plan.Edges[waiver.Edge].Soft && !s.IsWaivedEverywhere(waiver.Edge) && s.HasCause(waiver) &&
-		(waiver.Cause != WaivedByCycle || len(s.FindObservedCycle(waiver.Edge)) > 0)
+		(waiver.Cause != WaivedByCycle || s.IsInferenceEnabled(InferenceObservedEdges) && len(s.FindObservedCycle(waiver.Edge)) > 0)
 }
 
 // HasCause reports whether the state of the edge's target justifies the waiver.

@@ -86,6 +86,10 @@ func (r Result) writeTotals(text *strings.Builder) {
 	fmt.Fprintf(text, "%-23s %d\n", "attempt_count", r.AttemptCount)
 	writeCount("preemption_count", r.PreemptionCount)
 	writeCount("shed_count", r.ShedCount)
+	writeCount("observed", len(r.Observed))
+	writeList(text, r.Observed, func(edge measure.ObservedEdge) string { return edge.Service + " needs " + edge.Dependency })
+	writeCount("suspected_cycles", len(r.SuspectedCycles))
+	writeList(text, r.SuspectedCycles, func(cycle []string) string { return strings.Join(cycle, " -> ") + " -> " + cycle[0] })
 	writeCount("collapses", len(r.Collapses))
 	writeList(text, r.Collapses, func(collapse measure.Collapse) string {
 		if collapse.EndSeconds == nil {

@@ -53,14 +53,12 @@ type scoredTask struct {
 
 // adaptiveRanker implements PolicyDefault. It ranks by a forecast, which it renews periodically.
 type adaptiveRanker struct {
-	scheduler  *Scheduler
-	forecast   forecast
-	priorities []tier             // by service; inherited through soft edges too
-	services   []region.ServiceID // in the order that breaks ties
-	tasks      []scoredTask
-	// isSoftlyAwaited is by service: a soft_timeout may be running for it, or for a service that depends on it.
-	isSoftlyAwaited []bool
-	hasWithheld     bool // the last ranking has omitted tasks
+	scheduler *Scheduler
+	forecast  forecast
+	*serviceGraph
+	services    []region.ServiceID // in the order that breaks ties
+	tasks       []scoredTask
+	hasWithheld bool // the last ranking has omitted tasks
 
 	lastChoice           []task // of the rollouts; nil if that was the order of the rules
 	searchCount          uint64
@@ -74,32 +72,31 @@ type adaptiveRanker struct {
 
 func newAdaptiveRanker(s *Scheduler) *adaptiveRanker {
 	r := &adaptiveRanker{
-		scheduler:  s,
-		phases:     phases{deadline: clock.Never},
-		forecast:   newForecast(s.plan),
-		services:   sortByPriority(s.plan, sortByRemainingPath(s.plan)),
-		priorities: make([]tier, len(s.plan.Services)),
-
-		isSoftlyAwaited: make([]bool, len(s.plan.Services)),
+		scheduler: s,
+		phases:    phases{deadline: clock.Never},
+		forecast:  forecast{plan: s.plan, services: make([]serviceForecast, len(s.plan.Services))},
+		services:  sortByPriority(s.plan, sortByRemainingPath(s.plan)),
 	}
-	for _, id := range slices.Backward(s.plan.Order) {
-		service := &s.plan.Services[id]
-		r.priorities[id] = tier(service.EffectivePriority)
-		for _, edgeID := range service.Dependents {
-			edge := s.plan.Edges[edgeID]
-			r.priorities[id] = min(r.priorities[id], r.priorities[edge.From])
-			r.isSoftlyAwaited[id] = r.isSoftlyAwaited[id] || edge.Soft || r.isSoftlyAwaited[edge.From]
-		}
+	for _, id := range s.plan.Order {
 		s.services[id].quota = int32(computeQuota(s.plan, id))
 	}
-	s.keptStarts = newKeptStarts(s, column.Map(r.priorities, func(priority tier) bool { return priority == 0 }))
+	r.updateGraph()
 	return r
+}
+
+// updateGraph visits every edge if observations have changed them.
+func (r *adaptiveRanker) updateGraph() {
+	if s := r.scheduler; r.serviceGraph == nil || s.observed.isGraphOutdated {
+		r.serviceGraph = s.buildGraph()
+		r.forecast.serviceGraph = r.serviceGraph
+		s.keptStarts = newKeptStarts(s, column.Map(r.priorities, func(priority int) bool { return priority == 0 }))
+	}
 }
 
 func (*adaptiveRanker) observeOpenGate(region.ServiceID) {}
 
 func (r *adaptiveRanker) getDeadline() clock.Instant {
-	if r.hasWithheld {
+	if r.hasWithheld || r.scheduler.observed.isGraphOutdated {
 		return r.getRankingTime()
 	}
 	return r.phases.deadline
@@ -108,7 +105,7 @@ func (r *adaptiveRanker) getDeadline() clock.Instant {
 // getRankingTime renews the forecast sooner while machines return, and later while little starts.
 func (r *adaptiveRanker) getRankingTime() clock.Instant {
 	interval := r.scheduler.speed.ToClock(rankingInterval)
-	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() {
+	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() || r.scheduler.observed.isGraphOutdated {
 		interval = 0
 	} else if max(change, -change) < len(r.services)/10 && !r.hasWithheld {
 		interval *= quietIntervalFactor
@@ -125,6 +122,7 @@ func (r *adaptiveRanker) rankTasks(now clock.Instant) (tasks []task, hasChanged 
 
 func (r *adaptiveRanker) rankByRules(now clock.Instant) []task {
 	r.lastTime, r.lastIdleCount = now, r.scheduler.idleCount
+	r.updateGraph()
 	r.forecast.update(r.scheduler)
 	if r.mayDelayStarts() {
 		r.forecast.markWithheld(now, r.scheduler)
@@ -183,11 +181,11 @@ func (r *adaptiveRanker) appendTasks(id region.ServiceID) {
 		added.followsPreparations = scored.tier >= fillTier && r.prefersPreparations()
 		r.tasks = append(r.tasks, scoredTask{added, scored})
 	}
-	urgent := score{r.priorities[id], predicted.pathSeconds}
+	urgent := score{tier(r.priorities[id]), predicted.pathSeconds}
 	if r.scheduler.isServingImpossible {
 		// The headroom shrinks to nearly nothing, so the last starts take hours and must have the lowest priority.
 		appendTask(task{activeLimit: quota}, urgent)
-		appendTask(task{}, score{tier(r.scheduler.plan.Services[id].EffectivePriority), -1 / (1 + predicted.single.getYield())})
+		appendTask(task{}, score{tier(r.scheduler.admitted.priorities[id]), -1 / (1 + predicted.single.getYield())})
 		return
 	}
 	if r.isPostponed(id) {

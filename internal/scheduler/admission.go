@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,6 +39,7 @@ type admissionState struct {
 
 	updateTime, nextUpdateTime clock.Instant // when one is due; the earliest that requestUpdate allows
 	resumeTime                 clock.Instant // no pass precedes it, because the invariant may not hold until then
+	priorityTime               clock.Instant // when the set follows a change of the observed edges; 0 without one
 	isOrderOutdated            bool
 	isServingImpossible        bool // the budgets leave out over 1% of the instances
 	hasShortage                bool // they leave out any
@@ -288,10 +290,10 @@ func (s *Scheduler) updateAdmittedSet(now clock.Instant, limited ...region.Domai
 		stepCount, limited = s.updateMembers(limited...), nil
 	}
 	if s.admitted != nil {
-		stepCount += s.updateBlockedStarts(now)
+		stepCount += s.updateBlockedStarts(now) + s.updatePriorities(now)
 		stepCount += s.updateMembers(limited...)
 	}
-	s.updateTime, s.nextUpdateTime, s.resumeTime = clock.Never, now, 0
+	s.updateTime, s.nextUpdateTime, s.resumeTime = cmp.Or(s.priorityTime, clock.Never), now, 0
 	s.delayNextUpdate(now, stepCount)
 	s.placeAfterYield(now)
 	s.needsPass = true // also without a set: a group no longer waits for a member that has yielded

@@ -29,6 +29,7 @@ type admittedSet struct {
 	records      []admissionRecord // by declared instance
 	replacements map[region.InstanceID]*replacementAdmission
 	byService    []serviceAdmission
+	priorities   []int                             // by service, inherited through hard and observed edges
 	loads        []*domainLoad                     // by domain; nil until its capacity has fallen below its demand
 	fillOrder    [priorityCount][]region.ServiceID // dependencies first, then the least watts for min_ready
 	isLeftOut    bitset.BitSet                     // by declared instance: admissionRecord.isLeftOut
@@ -155,11 +156,13 @@ func newAdmittedSet(tracked *trackedState) *admittedSet {
 	compiled := tracked.plan
 	a := &admittedSet{
 		trackedState: tracked, records: slices.Repeat([]admissionRecord{excludedRecord}, len(compiled.Instances)),
-		replacements: map[region.InstanceID]*replacementAdmission{},
-		byService:    make([]serviceAdmission, len(compiled.Services)), loads: make([]*domainLoad, len(compiled.Domains)),
+		replacements: map[region.InstanceID]*replacementAdmission{}, priorities: tracked.computeAdmissionPriorities(),
+		byService: make([]serviceAdmission, len(compiled.Services)), loads: make([]*domainLoad, len(compiled.Domains)),
 	}
-	for index, id := range insertDependencies(compiled, sortByPriority(compiled, sortByMinReadyWatts(compiled, compiled.Order))) {
-		priority := compiled.Services[id].EffectivePriority
+	services := sortByMinReadyWatts(compiled, compiled.Order)
+	slices.SortStableFunc(services, func(x, y region.ServiceID) int { return a.priorities[x] - a.priorities[y] })
+	for index, id := range insertDependencies(compiled, services) {
+		priority := a.priorities[id]
 		a.fillOrder[priority] = append(a.fillOrder[priority], id)
 		a.byService[id] = serviceAdmission{class: classExcluded, isNeededLocally: compiled.IsNeededLocally(id), outdatedRounds: allRounds, fillIndex: int32(index)}
 	}
@@ -249,7 +252,7 @@ func (a *admittedSet) setInput(id region.InstanceID, input admissionInput) (need
 		updated.level = noLevel
 	}
 	if input.isCharged && input.class == classLive {
-		updated.level = min(updated.level, getLevel(a.plan.Services[placement.Service].EffectivePriority, wholeRound))
+		updated.level = min(updated.level, getLevel(a.priorities[placement.Service], wholeRound))
 	}
 	updated.isIncumbent = updated.level != noLevel && previous.isConfirmed && input.isConfirmed && (previous.isIncumbent || previous.isPinned() || hasLostCharge)
 	a.setRecord(id, updated)
@@ -327,7 +330,7 @@ func (a *admittedSet) isLimited(id region.DomainID) bool { return a.loads[id] !=
 func (a *admittedSet) limitDomains(domains []region.DomainID) {
 	added := make([]*domainLoad, len(a.loads))
 	for _, id := range domains {
-		a.loads[id] = &domainLoad{plan: a.plan, isChanged: true}
+		a.loads[id] = &domainLoad{plan: a.plan, priorities: a.priorities, isChanged: true}
 		added[id] = a.loads[id]
 	}
 	for machine := range region.MachineID(len(a.plan.Machines)) {

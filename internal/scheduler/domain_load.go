@@ -8,8 +8,9 @@ import (
 
 // domainLoad sums the admissionRecords of one domain, so that a change of its capacity visits only what enters or leaves the set.
 type domainLoad struct {
-	plan     *plan.Plan
-	capacity region.Milliwatts // without the charges that no record covers
+	plan       *plan.Plan
+	priorities []int             // as in admittedSet
+	capacity   region.Milliwatts // without the charges that no record covers
 
 	// These are steady draws. Each member is in one of charged, pinned and unstarted.
 	charged, pinned    region.Milliwatts
@@ -88,8 +89,8 @@ func (d *domainLoad) getReservedSurge(id region.ServiceID, count int32) region.M
 
 func (d *domainLoad) moveRecord(id region.ServiceID, from, to admissionRecord) {
 	service := &d.plan.Services[id]
-	d.addSteadyDraw(service, from, -service.GetSteadyWatts())
-	d.addSteadyDraw(service, to, service.GetSteadyWatts())
+	d.addSteadyDraw(id, from, -service.GetSteadyWatts())
+	d.addSteadyDraw(id, to, service.GetSteadyWatts())
 	if from.level != to.level && from.level != noLevel {
 		d.members[from.level].addInstances(id, -1, d.getReservedSurge)
 	}
@@ -99,7 +100,7 @@ func (d *domainLoad) moveRecord(id region.ServiceID, from, to admissionRecord) {
 	d.isChanged = true
 }
 
-func (d *domainLoad) addSteadyDraw(service *plan.Service, record admissionRecord, watts region.Milliwatts) {
+func (d *domainLoad) addSteadyDraw(id region.ServiceID, record admissionRecord, watts region.Milliwatts) {
 	switch {
 	case record.isCharged:
 		d.charged += watts
@@ -112,7 +113,7 @@ func (d *domainLoad) addSteadyDraw(service *plan.Service, record admissionRecord
 		d.unstarted[record.level] += watts
 	}
 	if record.class == classLive && !record.isCharged {
-		d.requested[service.EffectivePriority] += watts
+		d.requested[d.priorities[id]] += watts
 	}
 	if (record.class == classLive || record.isCharged) && !record.isConfirmed && !record.isLost {
 		d.undecided += watts

@@ -19,11 +19,11 @@ const (
 // forecast predicts the rest of a recovery, for the instances on confirmed machines. Times are scenario
 // seconds from the present.
 type forecast struct {
-	plan       *plan.Plan
-	dependents [][]region.ServiceID // by service
-	services   []serviceForecast
-	pending    []region.ServiceID // the services with a pendingCount, by descending yield
-	activity   activity
+	plan *plan.Plan
+	*serviceGraph
+	services []serviceForecast
+	pending  []region.ServiceID // the services with a pendingCount, by descending yield
+	activity activity
 
 	capacity     float64 // of the bottleneck, less the steady draw so far
 	total        demand  // of the pending instances
@@ -57,22 +57,6 @@ func (p *serviceForecast) countBulk() float64 {
 	return p.pendingCount - p.quotaCount - p.finalCount - p.surplusCount
 }
 
-func newForecast(compiled *plan.Plan) forecast {
-	f := forecast{
-		plan:     compiled,
-		services: make([]serviceForecast, len(compiled.Services)), dependents: make([][]region.ServiceID, len(compiled.Services)),
-	}
-	storage := make([]region.ServiceID, 0, len(compiled.Edges))
-	for _, id := range compiled.Order {
-		start := len(storage)
-		for _, edge := range compiled.Services[id].Dependents {
-			storage = append(storage, compiled.Edges[edge].From)
-		}
-		f.dependents[id] = storage[start:]
-	}
-	return f
-}
-
 // getYield returns the work per steady milliwatt. By Smith's rule, descending yield drains a
 // shrinking headroom fastest.
 func (d *demand) getYield() float64 { return d.work / (d.steady + 1) }
@@ -80,12 +64,12 @@ func (d *demand) getYield() float64 { return d.work / (d.steady + 1) }
 func (f *forecast) update(s *Scheduler) {
 	f.capacity, f.total, f.pending = max(1, s.getBottleneckCapacity()), demand{}, f.pending[:0]
 	bias, areRecordsTrusted := s.computeEstimateBias(), s.AreRecordsTrusted()
-	for _, id := range f.plan.Order {
+	for _, id := range f.order {
 		f.updateDemand(s, id, bias, areRecordsTrusted)
 	}
 	f.updateGateTimes(s)
 	f.pending = sortByScore(f.pending, func(id region.ServiceID) score { return score{value: f.services[id].single.getYield()} })
-	for _, id := range slices.Backward(f.plan.Order) {
+	for _, id := range slices.Backward(f.order) {
 		f.updateChains(s, id)
 	}
 	f.totalSeconds = bias * s.bottleneck.drainSeconds
@@ -123,7 +107,7 @@ func (f *forecast) updateDemand(s *Scheduler, id region.ServiceID, bias float64,
 }
 
 func (f *forecast) updateGateTimes(s *Scheduler) {
-	for _, id := range f.plan.Order {
+	for _, id := range f.order {
 		if predicted := &f.services[id]; !s.state.ReadySet().IsServiceReady(id) {
 			for _, dependent := range f.dependents[id] {
 				f.services[dependent].gateSeconds = max(f.services[dependent].gateSeconds, predicted.gateSeconds+predicted.readySeconds)

@@ -81,6 +81,9 @@ func (s *Scheduler) holdForGroup(group blockedGroup) {
 	if !isComplete {
 		s.rollBack(start)
 		s.addOverdueGroup(group)
+		for _, id := range group.members {
+			s.noteRefusal(id, ledger.Rejection{})
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ type Timers struct {
 	orderTimes   map[region.Grant]clock.Instant
 	replacements map[region.InstanceID]trackedReplacement
 	yieldTime    clock.Instant
+	observed     observedTimers
 }
 
 type timedGrant struct {
@@ -43,7 +44,7 @@ type rankerTimers struct {
 func (s *Scheduler) TakeTimers() *Timers {
 	t := &Timers{
 		speed: s.speed, silence: s.silence, soft: s.softEdges.takeTimers(),
-		orderTimes: s.preemption.orderTimes, replacements: s.replacer.tracked, yieldTime: s.yield.time,
+		orderTimes: s.preemption.orderTimes, replacements: s.replacer.tracked, yieldTime: s.yield.time, observed: s.observed.takeTimers(),
 	}
 	if t.yieldTime == clock.Never && s.yield.machines.Any() {
 		t.yieldTime = 0 // it has expired
@@ -89,6 +90,7 @@ func (s *Scheduler) InheritTimers(now clock.Instant, t *Timers) {
 	case *barrierRanker:
 		ranker.deadline = t.ranker.barrierDeadline
 	}
+	s.inheritObservedTimers(now, t.observed)
 	s.inheritAttemptTimers(t)
 	s.inheritResetTimers(now, t)
 	for _, id := range s.state.ListReplacements() {

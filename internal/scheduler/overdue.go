@@ -42,15 +42,30 @@ func (s *trackedState) startOverdueTimer(now clock.Instant, grant region.Grant) 
 func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 	for s.overdueTimes.GetDeadline() <= now {
 		for _, grant := range *s.overdueTimes.Pop() {
-			if record := s.state.GetInstance(grant.Instance); record.Phase == region.PhaseStarting && record.Generation == grant.Generation {
+			if record := s.state.GetInstance(grant.Instance); record.Phase == region.PhaseStarting && record.Generation == grant.Generation &&
+				now >= s.observed.resumeTimes[grant.Instance].Add(s.GetOverdueDelay(s.plan.Instances[grant.Instance].Service)) {
 				current := s.instances[grant.Instance].condition
 				current.isOverdue = true
 				s.setCondition(grant.Instance, current)
 				s.refreshLoss(grant.Instance)
 				s.replacer.blockages.observeMachine(s.plan.Instances[grant.Instance].Machine, true)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
+				s.observed.requestReview(now)
 				s.needsPass, s.preemption.isOutdated = true, true
 			}
 		}
 	}
+}
+
+// renewOverdueTimer counts a start from now on, because it has waited for a dependency until now. That happens once for each grant.
+func (s *Scheduler) renewOverdueTimer(now clock.Instant, id region.InstanceID) {
+	if _, isRenewed := s.observed.resumeTimes[id]; isRenewed {
+		return
+	}
+	s.observed.resumeTimes[id] = now
+	s.startOverdueTimer(now, s.getLatestGrant(id))
+	current := s.instances[id].condition
+	current.isOverdue = false
+	s.setCondition(id, current)
+	s.refreshLoss(id)
 }

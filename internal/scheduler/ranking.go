@@ -89,5 +89,6 @@ func (s *rankedStarts) hasCandidates(id region.ServiceID) bool {
 // isSatisfied reports whether a task has reached its limit.
 func (s *trackedState) isSatisfied(ranked task) bool {
 	service := &s.services[ranked.service]
-	return ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount
+	return ranked.activeLimit > 0 && service.activeCount >= ranked.activeLimit || ranked.keptCount > 0 && service.idleCount <= ranked.keptCount ||
+		service.isTrialFull()
 }

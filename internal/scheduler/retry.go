@@ -110,7 +110,7 @@ func (s *Scheduler) queueRetry(id region.InstanceID) {
 		tracked.isQueued = true
 		s.retries.queue = append(s.retries.queue, id)
 	}
-	if !tracked.isUrgent && !tracked.isFailing {
+	if !tracked.isUrgent && (!tracked.isFailing || tracked.isPreferred) {
 		tracked.isUrgent = true
 		service.urgentRetries = append(service.urgentRetries, id)
 	}
@@ -128,7 +128,7 @@ func (s *Scheduler) chooseUrgentRetries(ranked task) {
 	s.chooseRetries(service.urgentRetries)
 	service.urgentRetries = slices.DeleteFunc(service.urgentRetries, func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
-		tracked.isUrgent = tracked.isAvailable && !tracked.isFailing
+		tracked.isUrgent = tracked.isAvailable && (!tracked.isFailing || tracked.isPreferred)
 		return !tracked.isUrgent
 	})
 }
@@ -154,7 +154,7 @@ func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
 			continue
 		}
 		service := s.plan.Instances[id].Service
-		if !s.services[service].isGateOpen || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone {
+		if !s.services[service].isGateOpen || s.services[service].isTrialFull() || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone {
 			continue
 		}
 		s.countStep()

@@ -24,7 +24,7 @@ func (s *trackedState) isLargeRegion() bool { return len(s.instances) > maxRollo
 func (r *adaptiveRanker) improveOrder(now clock.Instant, byRules []task) []task {
 	s := r.scheduler
 	r.lastUnconfirmedCount = 0
-	if s.isLargeRegion() || s.idleCount == 0 || s.hasShortage {
+	if s.isLargeRegion() || s.idleCount == 0 || s.hasShortage || r.hasCycle {
 		return byRules
 	}
 	_, r.lastUnconfirmedCount = s.countConfirmedInstances()

@@ -47,6 +47,11 @@ func (s *Scheduler) buildModel(now clock.Instant, predicted *forecast) *rollout.
 		b.addJobs(id)
 		instanceCount += len(service.Instances)
 	}
+	for _, pair := range predicted.added {
+		if s.isMissing(pair.Dependency) {
+			b.model.Services[pair.Dependency].Dependents = append(b.model.Services[pair.Dependency].Dependents, int(pair.Service))
+		}
+	}
 	b.model.SpareCount = instanceCount / 100
 	return &b.model
 }

@@ -42,7 +42,7 @@ type Scheduler struct {
 	replacer     replacer
 	callerRounds callerRounds
 	preparer     *preparer
-	lookups      [][]region.Lookup // by machine
+	observed     observation
 
 	parking       parking
 	keptStarts    keptStarts
@@ -68,7 +68,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
 		needsPass:  true,
-		lookups:    make([][]region.Lookup, len(compiled.Machines)),
+		observed:   newObservation(state),
 		preemption: newPreemption(state),
 		pacing:     newPacing(compiled, config.Speed),
 	}
@@ -86,6 +86,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 	s.preparer = newPreparer(s)
 	s.ranker = s.newRanker(config.Policy)
 	for _, service := range sortByPriority(compiled, sortByRemainingPath(compiled)) {
+		s.refreshWait(service)
 		s.updateGate(service)
 		if compiled.Services[service].StartTogether != manifest.TogetherNone {
 			s.groups = append(s.groups, service)
@@ -138,6 +139,7 @@ func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
 	s.observeSilence(now, changes)
 	s.observeReplacements(now, changes)
 	s.observeEarlyExits(now, changes.EarlyExits)
+	s.observeEvidence(now, changes)
 	s.observeGates(changes)
 	s.observeLosses(changes)
 	s.observeCapacity(now, changes)
@@ -181,7 +183,7 @@ func (s *Scheduler) observeGates(changes *ledger.Changes) {
 }
 
 func (s *Scheduler) updateGate(service region.ServiceID) {
-	isOpen := s.state.CheckGate(service).Reason == ledger.ReasonNone
+	isOpen := !s.observed.services[service].isWaiting && s.state.CheckGate(service).Reason == ledger.ReasonNone
 	if isOpen && !s.services[service].isGateOpen {
 		s.ranker.observeOpenGate(service)
 		s.pacing.noteOpenGate()
@@ -230,13 +232,15 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 		batch.Wave = ledger.Wave{Generation: s.state.Generation(), Instances: s.chooseWave(now)}
 		batch.Preparations = s.preparer.listProposed()
 	}
+	s.reviewEvidence(now, batch)
 }
 
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
 	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.updateTime, s.getPreemptionDeadline(),
-		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.callerRounds.nextTime, s.preparer.getOverdueDeadline())
+		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.callerRounds.nextTime, s.preparer.getOverdueDeadline(),
+		s.observed.reviewTime)
 }
 
 func (s *Scheduler) getPassDeadline() clock.Instant {

@@ -48,7 +48,15 @@ func (e *softEdges) joinClock(now clock.Instant, edge plan.Edge) clock.Instant {
 	}
 	startTime := &e.clocks.startTimes[edge.To]
 	*startTime = min(*startTime, now)
-	return startTime.Add(e.speed.ToClock(e.plan.Services[edge.From].SoftTimeout))
+	return e.getSharedDeadline(edge)
+}
+
+// getSharedDeadline returns when the dependent's soft_timeout passes on the clock of an edge's target, or clock.Never.
+func (e *softEdges) getSharedDeadline(edge plan.Edge) clock.Instant {
+	if startTime := e.clocks.startTimes[edge.To]; startTime != clock.Never {
+		return startTime.Add(e.speed.ToClock(e.plan.Services[edge.From].SoftTimeout))
+	}
+	return clock.Never
 }
 
 // progressSearch finds the services that are on their way to min_ready. It is valid until the scheduler's state changes.
@@ -63,7 +71,11 @@ type progressSearch struct {
 func (p *progressSearch) hasTimelyStart(id region.ServiceID) bool {
 	if !p.isVisited.Test(uint(id)) {
 		p.isVisited.Set(uint(id))
-		p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.hasTimelyPreparation(id) || p.hasTimelyReplacement(id) || p.waitsForTimelyStart(id))
+		if len(p.scheduler.listMissingDependencies(id)) > 0 { // its own starts may only be waiting
+			p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.scheduler.awaitsTimelyDependencies(id, p))
+		} else {
+			p.isOnTime.SetTo(uint(id), p.scheduler.services[id].timelyCount > 0 || p.hasTimelyPreparation(id) || p.hasTimelyReplacement(id) || p.waitsForTimelyStart(id))
+		}
 	}
 	return p.isOnTime.Test(uint(id))
 }
@@ -86,11 +98,23 @@ func (p *progressSearch) waitsForTimelyStart(id region.ServiceID) bool {
 		return false
 	}
 	// An open gate leaves the next wave to wait for, or the capacity that other starts hold.
-	return service.isGateOpen && (s.needsPass || s.timelyCount > 0) && p.hasEnoughStartable(id) || p.awaitsOnlyHeartbeats(id) ||
+	return (service.isGateOpen && (s.needsPass || s.timelyCount > 0) || p.awaitsOnlyDueWaivers(id)) && p.hasEnoughStartable(id) || p.awaitsOnlyHeartbeats(id) ||
 		slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edge plan.EdgeID) bool {
 			dependency := s.plan.Edges[edge].To
 			return s.state.GetWaiver(edge) == ledger.NotWaived && !ready.IsServiceReady(dependency) && p.hasTimelyStart(dependency)
 		})
+}
+
+// awaitsOnlyDueWaivers reports whether the gate of a service opens with the waivers of this batch, or of its next check.
+// It may also report a service whose soft dependency is on time.
+func (p *progressSearch) awaitsOnlyDueWaivers(id region.ServiceID) bool {
+	s := p.scheduler
+	wait := &s.softEdges.waits[id]
+	return wait.isWaiting && wait.deadline != clock.Never && !s.services[id].isGateOpen && !slices.ContainsFunc(s.plan.Services[id].Dependencies, func(edgeID plan.EdgeID) bool {
+		edge := s.plan.Edges[edgeID]
+		return !edge.MachineScope && s.isMissing(edge.To) && s.state.GetWaiver(edgeID) == ledger.NotWaived && !s.state.IsServiceFailed(edge.To) &&
+			p.now < min(wait.deadline, s.softEdges.getSharedDeadline(edge)) && !s.isDeadlocked(edgeID, nil)
+	})
 }
 
 // hasEnoughStartable reports whether a service reaches min_ready without the instances that are not expected to start, or are blocked on their machines.

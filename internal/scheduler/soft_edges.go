@@ -89,6 +89,15 @@ func (e *softEdges) markUnchecked(service region.ServiceID) {
 	e.hasUnchecked = true
 }
 
+// markWaitingUnchecked follows a change of the observed edges, which may close a cycle.
+func (e *softEdges) markWaitingUnchecked() {
+	for id := range region.ServiceID(len(e.waits)) {
+		if e.waits[id].isWaiting {
+			e.markUnchecked(id)
+		}
+	}
+}
+
 func (e *softEdges) move(service region.ServiceID, from, to condition) {
 	wait := &e.waits[service]
 	hadWork := wait.hasWork()
@@ -255,6 +264,8 @@ func (e *softEdges) listDueWaivers(now clock.Instant, progress *progressSearch) 
 		for _, edge := range e.plan.Services[service].Dependencies {
 			waiver := ledger.Waiver{Edge: edge, Cause: ledger.WaivedByFailure}
 			switch {
+			case progress.scheduler.isDeadlocked(edge, waivers):
+				waiver.Cause = ledger.WaivedByCycle
 			case !e.hasTimeoutPassed(now, edge, progress):
 			case e.plan.Edges[edge].MachineScope && e.state.HasRules(ledger.Version3):
 				localWaivers = append(localWaivers, ledger.LocalWaiver{Edge: edge, Machines: e.listTimedOutMachines(now, edge)})

@@ -83,6 +83,7 @@ type trackedInstance struct {
 	isAvailable       bool // a candidate, or in the queue of retries
 	isQueued          bool // in that queue, available or not
 	isUrgent          bool // in its service's urgentRetries
+	isPreferred       bool // its next attempt is urgent, although it is failing
 	isParked          bool
 	isBlocked         bool // see judgeBlockage
 	awaitsGeneration  bool
@@ -99,6 +100,7 @@ type trackedService struct {
 	idleCount       int32 // on confirmed machines
 	pooledIdleCount int32 // those of them that need the bottleneck
 	quota           int32 // the activeCount that its dependents and serving should wait for
+	trialLimit      int32 // the startingCount that its trial may reach; 0 without one
 	ranks           taskRanks
 	urgentRetries   []region.InstanceID
 	lossGeneration  region.Generation               // in which it last fell below min_ready

@@ -170,6 +170,9 @@ func (s *Scheduler) tryInstance(id region.InstanceID) {
 	if exceeded != noResource && isException {
 		s.wave.shareExceptions.instances = append(s.wave.shareExceptions.instances, id)
 	}
+	if exceeded == domainResource || rejection.Reason == ledger.ReasonBudget {
+		s.noteRefusal(id, rejection)
+	}
 	switch {
 	case exceeded == machineResource:
 		s.awaitMachineShare(id)

@@ -39,6 +39,10 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 	for _, excuse := range changes.Excuses {
 		recordGrant(excuse.Grant, history.DetailExcuse, excuse.AttemptCount)
 	}
+	r.coordinator.RecordEdges(changes, func(event history.Event) {
+		event.Time, event.Node = now, r.config.Node
+		r.config.Recorder.Record(event)
+	})
 	for _, id := range changes.DowntimeHolds {
 		placement, detail := state.Plan().Instances[id], history.DetailRelease
 		if state.GetInstance(id).IsHeldAfterDowntime() {

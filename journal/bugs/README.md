@@ -400,3 +400,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An added instance that the plan declared blocked its whole service](seed-declared-added-instance-blocks-its-service.md)
 - [A prepared scheduler kept the power of a removed instance that had exited](seed-prepared-scheduler-misses-an-exit.md)
 - [The choice of machines for replacements grew faster than the region](field-03-replacement-search.md)
+- [A soft edge was waived just before its target was granted](field-04-early-soft-waiver.md)
+- [An undeclared edge that closed a cycle stalled the recovery](field-05-undeclared-cycle.md)

@@ -11,6 +11,14 @@ import (
 // stableReadiness is how long a daemon must be ready before its attempt has succeeded.
 const stableReadiness = time.Minute
 
+// countExcusableAttempts returns how many attempts beyond max_attempts Lumen may give to an instance that has lacked an undeclared dependency.
+func countExcusableAttempts(service *manifest.Service) int {
+	if service.Type != manifest.TypeDaemon || service.MaxAttempts == 1 {
+		return 0
+	}
+	return service.MaxAttempts
+}
+
 // countFailuresAfterExit returns the failed attempts in a row of an instance whose process exits now (docs/instances.md).
 func (t *Tracker) countFailuresAfterExit(id region.InstanceID) int32 {
 	state, service := &t.instances[id], t.layout.ServiceOf[id]

@@ -48,7 +48,7 @@ type blocker struct {
 // unless a fault that has not been played changes that. If any instance can become ready, then one of them has
 // no blocker now, so the search needs no fixed point. It resumes at the last such instance.
 func (t *Tracker) IsComplete() bool {
-	return t.collapsedCount == 0 && t.areDeclaredInstancesComplete() && !t.hasDueReplacement()
+	return t.collapsedCount == 0 && t.areDeclaredInstancesComplete() && !t.hasDueReplacement() && !t.awaitsEvidence()
 }
 
 func (t *Tracker) areDeclaredInstancesComplete() bool {
@@ -61,7 +61,7 @@ func (t *Tracker) areDeclaredInstancesComplete() bool {
 	}
 	for offset := range t.services {
 		for id, found := range t.listBlockers(region.ServiceID((int(resumed) + offset) % len(t.services))) {
-			if found.kind == blockerNone {
+			if found.kind == blockerNone || t.mayYield(found) {
 				t.candidate = id
 				return false
 			}
@@ -123,7 +123,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay()))
+	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay(), t.getHungStartDelay()))
 	if t.expectedStartCount > 0 {
 		deadline = addTimes(deadline, overdueReactionDelay)
 	}
@@ -225,7 +225,11 @@ func (t *Tracker) isGateOpen(service region.ServiceID) bool {
 func (t *Tracker) findLaunchBlocker(id region.InstanceID, shared blocker) blocker {
 	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
 	service := &t.layout.Services[serviceID]
-	if t.isLost(machine) || exceedsAttempts(service, int(t.instances[id].failureCount)) || t.runsElsewhere(id) {
+	failureCount := int(t.instances[id].failureCount)
+	if !t.isUnserved(serviceID) { // Lumen need not excuse an attempt for a service that has min_ready
+		failureCount += int(t.instances[id].excusableCount)
+	}
+	if t.isLost(machine) || exceedsAttempts(service, failureCount) || t.runsElsewhere(id) {
 		return blocker{kind: blockerAbandoned}
 	}
 	if shared.kind != blockerNone {

@@ -28,6 +28,8 @@ type Measures struct {
 	Stalls             []Stall           `json:"stalls"`
 	LeftOut            []LeftOut         `json:"left_out"`
 	Totals
+	Observed        []ObservedEdge `json:"observed"`
+	SuspectedCycles [][]string     `json:"suspected_cycles"`
 }
 
 // RootCause is a service whose own condition leaves services below min_ready.
@@ -68,6 +70,7 @@ func (t *Tracker) Finish(now clock.Instant) Measures {
 			result.Reasons[key] = "there are no services that can start"
 		}
 	}
+	result.Observed, result.SuspectedCycles = t.listObservations()
 	t.resolveTimes(&result)
 	t.hasEnded = t.IsComplete() || now >= t.GetStallDeadline()
 	t.candidate = 0 // list instances in index order, wherever the last search stopped

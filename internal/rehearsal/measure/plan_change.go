@@ -41,7 +41,7 @@ func (t *Tracker) Succeed(
 			next.setState(id, service, layout.MachineOf[id], state)
 		}
 	}
-	next.totals, next.resetTime, next.collapsedCount = t.totals, t.resetTime, t.collapsedCount
+	next.totals, next.resetTime, next.collapsedCount, next.edges = t.totals, t.resetTime, t.collapsedCount, t.edges
 	for id := range region.ServiceID(len(t.services)) {
 		counts := &next.services[id]
 		counts.isCollapsed, counts.collapseCount = t.services[id].isCollapsed, t.services[id].collapseCount

@@ -39,6 +39,7 @@ type instanceState struct {
 	// starts are in prematureExitCount, and not in exitCount.
 	isPremature        bool
 	prematureExitCount uint8
+	excusableCount     uint16 // of those exits, which are not in failureCount either
 	// Both are of its latest process.
 	startTime, firstReadyTime time.Duration
 }
@@ -109,8 +110,10 @@ type Tracker struct {
 	describeOrder OrderDescriber
 	hasEnded      bool // set by Finish
 
+	edges          map[servicePair]edgeRecord
 	totals         Totals
 	collapsedCount int
+	yieldingCount  int           // of the starts that never end, and that Lumen may preempt
 	resetTime      time.Duration // of the last thermal breaker that has tripped
 }
 
@@ -139,6 +142,7 @@ func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clo
 		steadyDraw: slices.Clone(layout.IdleDraw),
 		fullDraws:  sumFullDraws(layout),
 		lostNodes:  map[region.NodeID]bool{},
+		edges:      map[servicePair]edgeRecord{},
 	}
 	t.analysis.Startable = slices.Clip(t.analysis.Startable) // the bounds read it on another goroutine
 	for _, domain := range layout.Domains {
@@ -205,6 +209,8 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.resetTime = t.now + scenario.TripDuration
 	case history.CollapseBegin, history.CollapseEnd:
 		t.setCollapsed(event.Service, event.Kind == history.CollapseBegin)
+	case history.EdgeObserved, history.EdgeDropped:
+		t.observeEdge(event)
 	case history.NodeFaultBegin:
 		if t.isPermanentFault(scenario.Action(event.Detail), event.Node) {
 			t.lostNodes[event.Node] = true
@@ -271,7 +277,11 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	case history.ProcessUnready:
 		next.ready = false
 	case history.ProcessExit:
-		next.failureCount = t.countFailuresAfterExit(id)
+		if failureCount := t.countFailuresAfterExit(id); failureCount > next.failureCount && next.isPremature && int(next.excusableCount) < countExcusableAttempts(service) {
+			next.excusableCount++
+		} else {
+			next.failureCount = failureCount
+		}
 		if next.isPremature {
 			next.prematureExitCount = min(next.prematureExitCount+1, maxUnplannedExits)
 		} else {
@@ -350,6 +360,9 @@ func (t *Tracker) addHungStart(id region.InstanceID, change int) {
 	t.addSteadyDraw(machine, region.Milliwatts(change)*t.layout.Services[service].StartWatts)
 	t.machines[machine].hungCount += change
 	t.services[service].hungCount += change
+	if getYieldDelay(&t.layout.Services[service]) > 0 {
+		t.yieldingCount += change
+	}
 	for _, limiter := range t.layout.Limiters[service] {
 		*t.getHungHolderCount(limiter) += change
 	}

@@ -29,14 +29,37 @@ func (t *Tracker) listUndeclaredEdges(id region.ServiceID) []manifest.Dependency
 	return t.layout.Hard[id][len(t.declaredGraph.Hard[id]):]
 }
 
-// getPrematureStartDelay returns the longest start_timeout for which a start may hang after its undeclared dependency is ready.
+// getYieldDelay returns the age at which Lumen first preempts a start that hangs without evidence, or 0 if it never does.
+func getYieldDelay(service *manifest.Service) time.Duration {
+	if service.Type != manifest.TypeDaemon || service.StartTogether != manifest.TogetherNone {
+		return 0
+	}
+	return 2 * (service.StartEstimate + stallTimeout)
+}
+
+// getPrematureStartDelay returns the longest time for which a start may hang after its undeclared dependency is ready.
 func (t *Tracker) getPrematureStartDelay() (delay time.Duration) {
 	for id := range region.ServiceID(len(t.services)) {
 		if t.services[id].pendingCount > 0 && len(t.listUndeclaredEdges(id)) > 0 {
-			delay = max(delay, t.layout.Services[id].StartTimeout)
+			delay = max(delay, t.layout.Services[id].StartTimeout, getYieldDelay(&t.layout.Services[id]))
 		}
 	}
 	return delay
+}
+
+// getHungStartDelay returns the longest getYieldDelay of the starts that never end.
+func (t *Tracker) getHungStartDelay() (delay time.Duration) {
+	for id := range t.services {
+		if t.services[id].hungCount > 0 {
+			delay = max(delay, getYieldDelay(&t.layout.Services[id]))
+		}
+	}
+	return delay
+}
+
+// mayYield reports whether a preemption of starts that never end may remove a blocker.
+func (t *Tracker) mayYield(found blocker) bool {
+	return found.kind >= blockerBudget && found.kind <= blockerGroup && t.yieldingCount > 0
 }
 
 func (t *Tracker) lacksUndeclaredDependency(id region.ServiceID) bool {

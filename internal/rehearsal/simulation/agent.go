@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"lumen.example/lumen.git/internal/agent/attribution"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/feed/protocol"
 	"lumen.example/lumen.git/internal/history"
@@ -13,6 +14,7 @@ import (
 type agent struct {
 	protocol.Heartbeat // messages share its Instances, so those are never modified
 	nonce              region.Nonce
+	lookups            attribution.Table
 	handledIndex       region.LedgerIndex // of the last fresh update, whose grants it has handled
 }
 
@@ -100,16 +102,6 @@ func (s *simulator) preemptProcess(grant region.Grant, detail string, finalPhase
 	}
 }
 
-// receiveLookup takes the request of a starting process for a dependency. It is lost while the machine has no agent.
-func (s *simulator) receiveLookup(grant region.Grant, dependency region.ServiceID) {
-	if placement := s.emulator.GetPlacement(grant.Instance); s.machines[placement.Machine].agent.nonce != 0 {
-		s.recordEvent(history.Event{
-			Kind: history.DependencyLookup, Digest: uint64(dependency),
-			Machine: placement.Machine, Service: placement.Service, Index: s.plan.GetOrdinal(grant.Instance), Generation: grant.Generation,
-		})
-	}
-}
-
 func (s *simulator) isHandled(grant region.Grant) bool {
 	if grant.Instance.IsPreparation() {
 		return s.handledPreparations.Test(uint(grant.Instance.Original()))
@@ -127,6 +119,9 @@ func (s *simulator) reportState(state region.InstanceState) {
 	agent := &s.machines[id].agent
 	if agent.nonce == 0 {
 		return
+	}
+	if state.Phase.IsReady() {
+		agent.removeLookups(state.Instance)
 	}
 	isReplaced := func(other region.InstanceState) bool { return other.Instance == state.Instance }
 	agent.Instances = append(slices.DeleteFunc(slices.Clone(agent.Instances), isReplaced), state)

@@ -120,8 +120,8 @@ func TestHungStartBehindMachineLimit(t *testing.T) {
 			durations: "hung,0,never,0",
 		}.loadConfig(t))
 	}
-	t.Run("is reported as a stall", func(t *testing.T) {
-		stalls := runWithFields(t, "").Stalls
+	t.Run("is reported as a stall if it must not be preempted", func(t *testing.T) {
+		stalls := runWithFields(t, ", type: oneshot").Stalls
 		if len(stalls) != 1 || stalls[0].Service != "web" ||
 			!strings.Contains(stalls[0].Cause, "hung/0") || !strings.Contains(stalls[0].Cause, "max_starts") {
 			t.Errorf("stalls = %+v, expected web behind hung/0 and max_starts", stalls)
@@ -166,7 +166,7 @@ func TestStartLimitsHoldDuringRecoveryWithFailover(t *testing.T) {
 func TestRunContinuesWhileFailingAttemptHoldsLimit(t *testing.T) {
 	runTraced(t, inputs{
 		manifest: oneStartOnM1 + `services:
-  - {name: crash, machines: [m1], priority: 0}
+  - {name: crash, machines: [m1], priority: 0, type: oneshot}
   - {name: web, machines: [m1]}`,
 		durations: "crash,0,600,always",
 	}.loadConfig(t)).expectTimes("ready web/0", 630)

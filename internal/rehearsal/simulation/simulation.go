@@ -38,6 +38,8 @@ type Config struct {
 	TimeLimit   time.Duration
 	// EmptyLedger starts from a new ledger instead of that of a running region whose power was cut.
 	EmptyLedger bool
+	// HidesLookupSenders keeps agents from identifying the instance behind a lookup, as a DNS forwarder does.
+	HidesLookupSenders bool
 	// RecordedDurations are in the ledger from the beginning.
 	RecordedDurations []ledger.StartDuration
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
@@ -42,6 +43,12 @@ func loadTables(t *testing.T, body string, rows tables) Config {
 	played, err := scenario.Load(inputtest.WriteFile(t, directory, "scenario.yaml", document), declared)
 	inputtest.CheckErrors(t, err)
 	return NewConfig(declared, played)
+}
+
+// disableInference is for tests of the scenario's model, whose effects the scheduler would otherwise avoid.
+func disableInference(config Config) Config {
+	config.Coordinator.Scheduler.DisabledInferences = ledger.AllInferences
+	return config
 }
 
 func expectSeconds(t *testing.T, name string, actual *float64, earliest float64) {
@@ -78,7 +85,7 @@ func TestUndeclaredDependencyBehaviors(t *testing.T) {
 					lookupCount++
 				}
 			}
-			run := runTraced(t, config)
+			run := runTraced(t, disableInference(config))
 			run.expectTimes("ready app/0", test.ready...)
 			if len(run.times["start app/0"]) != len(test.starts) || len(run.times["exit app/0"]) != len(test.exits) {
 				t.Fatalf("times = %v, expected starts at %v and exits at %v", run.times, test.starts, test.exits)
@@ -112,7 +119,7 @@ func TestRunOutlastsAStartThatResumesAfterManyExits(t *testing.T) {
 
 func TestRunOutlastsTheTimeoutOfAHungStart(t *testing.T) {
 	runTraced(t, loadTables(t, twoMachines+"services:\n- {name: db, machines: [m1]}\n- {name: app, machines: [m2], start_timeout: 10m}",
-		tables{"dependencies": "app,db,hang,"})).expectTimes("ready app/0", 600+1+30)
+		tables{"dependencies": "app,db,hang,none"})).expectTimes("ready app/0", 600+1+30)
 }
 
 // Members that wait count toward the quorum, a preparation waits for no undeclared dependency, and a power cut repeats the wait.
@@ -128,7 +135,7 @@ func TestWaitBesideGroupsPreparationsAndPowerCuts(t *testing.T) {
 }
 
 func TestHungStartIsAStall(t *testing.T) {
-	run := runTraced(t, loadTables(t, twoMachines+"services:\n- {name: db, machines: [m1]}\n- {name: app, machines: [m2]}", tables{"dependencies": "app,db,hang,"}))
+	run := runTraced(t, loadTables(t, twoMachines+"services:\n- {name: db, machines: [m1]}\n- {name: app, machines: [m2]}", tables{"dependencies": "app,db,hang,none"}))
 	if run.InstancesStartable != 2 || len(run.Stalls) != 1 || !strings.Contains(run.Stalls[0].Cause, "undeclared dependency") {
 		t.Errorf("expected app to be startable and stalled:\n%s", formatResult(run.Result))
 	}
@@ -177,7 +184,7 @@ func TestLoadSlowsStarts(t *testing.T) {
 		"hung start is a load": {formatHerd(db, app+", min_ready: 1", 2), tables{"capacities": "db,1", "durations": "app,1,never"}, 10 + 4*10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runTraced(t, loadTables(t, test.manifest, test.rows)).expectTimes("ready app/0", test.expected)
+			runTraced(t, disableInference(loadTables(t, test.manifest, test.rows))).expectTimes("ready app/0", test.expected)
 		})
 	}
 }

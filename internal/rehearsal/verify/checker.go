@@ -102,6 +102,8 @@ func (c *Checker) checkEvent(event *history.Event) error {
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
 	case event.Kind >= history.DependencyLookup && event.Kind <= history.DomainPowerOn: // only the measures read these
+	case event.Kind == history.EdgeObserved || event.Kind == history.EdgeDropped:
+		c.observeEdge(event)
 	case c.protocol == nil && event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady:
 		c.applyMinReady(event)
 	case c.protocol == nil && event.IsStayOffChange():
@@ -143,6 +145,11 @@ func (c *Checker) validateEvent(event *history.Event) error {
 	case history.MachineBoot, history.MachinePowerOff, history.AgentFaultBegin, history.AgentFaultEnd, history.RegistrationSent,
 		history.RegistrationAccepted, history.ReportAcknowledged, history.MachineSuspended, history.MachineConfirmed:
 		return validateID("machine", int(event.Machine), len(c.machines))
+	case history.EdgeObserved, history.EdgeDropped:
+		if err := validateID("service", int(event.Digest), len(c.services)); err != nil {
+			return err
+		}
+		fallthrough
 	case history.CollapseBegin, history.CollapseEnd:
 		return validateID("service", int(event.Service), len(c.services))
 	case history.DomainPowerOff, history.DomainPowerOn:

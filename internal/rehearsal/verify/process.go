@@ -47,6 +47,7 @@ type serviceState struct {
 	softTimerReset                          clock.Instant                  // no soft_timeout of it began earlier
 	softDeadlineBound                       clock.Instant                  // the earliest end of soft_timeout under an earlier plan version
 	softClockBegin                          clock.Instant                  // no dependent waited for it earlier, as of the last boundSoftClocks
+	observedDependencies, cyclicTargets     []region.ServiceID             // those that the ledger has recorded; the results of isOnObservedCycle
 	hasGroupCheck                           bool
 }
 

@@ -30,6 +30,11 @@ func deriveEnvironment(declared *manifest.Manifest, actual *scenario.Scenario, s
 	for _, fault := range actual.Faults {
 		b.addFault(fault)
 	}
+	for _, row := range actual.Dependencies { // a trace does not show which of these the ledger has recorded
+		if row.SendsLookups {
+			b.addEvent(0, history.EdgeObserved, history.Event{Service: row.Service, Digest: uint64(row.Target)})
+		}
+	}
 	slices.SortStableFunc(b.events, func(left, right history.Event) int { return cmp.Compare(left.Time, right.Time) })
 	return b.events
 }

@@ -28,7 +28,7 @@ func (c *Checker) checkSoftDependencies(id region.InstanceID) {
 			return
 		}
 		mayHaveFailed := c.layout.CountDeclared(edge.Service)-c.services[edge.Service].failedCount < target.MinReady
-		if !mayHaveFailed && !c.mayBeSatisfied(edge, machine, atGrant) && !c.mayShareTimeout(service, edge.Service) {
+		if !mayHaveFailed && !c.mayBeSatisfied(edge, machine, atGrant) && !c.mayShareTimeout(service, edge.Service) && !c.isOnObservedCycle(service, edge.Service) {
 			c.reportViolation(ruleSoftDependency, "%s started while soft %s; soft_timeout passes at %.3f s at the earliest",
 				c.layout.FormatInstance(id), c.describeDependency(edge, machine), c.toSeconds(deadline))
 			return

@@ -95,7 +95,7 @@ func startHungService(t *testing.T, extraFields string) *drilltest.Cluster {
 
 func TestCase5bStallNamesHungStartAndLimit(t *testing.T) {
 	t.Parallel()
-	cluster := startHungService(t, "")
+	cluster := startHungService(t, "type: oneshot") // a daemon would yield
 	expectSubstrings(t, explainStall(t, cluster, "web"), "max_starts 1 of machine m1", "held by hung/0", "lumen stop hung/0")
 	expectSubstrings(t, runWithCurrentData(t, cluster, 1, "lumen status"), "STALL: max_starts 1", "hung/0 on m1 is slow")
 	expectSubstrings(t, fmt.Sprint(cluster.Finish().Stalls), "web/0", "hung/0", "max_starts of machine m1")
