@@ -67,6 +67,7 @@ lookups exceed the client's 500 ms, also in the control. `stale_view` is the fai
 | The same | 180 to 580 | 4.6 | 0.83% | 7 | 0.51% |
 | All | 40 to 110 | -1.7 | **0.12%** | 5 | 0.04% |
 
-**The last run misses the target of 0.1%.** No run had an idle host. It also counted 99 suspensions of healthy machines, which were not traced. That count includes a late agent whose pause ended just before its suspension was committed.
+**The last run misses the target of 0.1%.** No run had an idle host. It also counted 99 suspensions of healthy machines.
+A later run, at a load average of 200, had 87 of those and 0.28% failed lookups. Its history shows that no machine without pauses was suspended: all 87 were late agents whose pause had ended under a second before the commit.
 
 The two sets gain nothing in these drills by themselves: they only make it safe to delete the postponement. The bounds on dials and the kept grants need starved agents and queued launches, which these drills lack, and were not measured alone.
