@@ -205,7 +205,7 @@ func drawControl(t *rapid.T, s *State) Control {
 		Action: action, Target: target.Target{Kind: rapid.SampledFrom(action.ListTargetKinds()).Draw(t, "kind"), ID: rapid.Uint32Max(8).Draw(t, "id")},
 		Budget: region.Milliwatts(rapid.IntRange(5, 20).Draw(t, "watts")) * region.Watt, ObservedIndex: s.index,
 		Dependency: region.ServiceID(rapid.IntRange(0, 3).Draw(t, "dependency")), IsForced: rapid.Bool().Draw(t, "force"),
-		MinReady: rapid.IntRange(1, 2).Draw(t, "min_ready"),
+		MinReady: rapid.IntRange(1, 2).Draw(t, "min_ready"), Inferences: Inferences(rapid.IntRange(1, int(AllInferences)).Draw(t, "inferences")),
 	}
 	for !control.Target.IsWithin(s.plan) {
 		control.Target.ID /= 2
