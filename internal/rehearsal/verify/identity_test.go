@@ -12,7 +12,6 @@ import (
 	"lumen.example/lumen.git/internal/history/historytest"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // P3. db/0 runs on m1. A plan version adds the ordinal 1, which then starts.
@@ -64,26 +63,37 @@ func TestCheckerFollowsUIDs(t *testing.T) {
 	}
 }
 
-// db/0 gets port 6, and still runs at port 5 when a plan declares both. It stays there, so port 6 rightly gets a new instance.
-func TestKnownCheckerRejectsAReturnToTheFormerPortWithoutUIDs(t *testing.T) {
-	declared, _ := historytest.LoadRegion(t, `{name: db, machines: [m1], port: 5}`, "")
-	events, services := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2; 1 start+ready db/0"), slices.Clone(declared.Services)
-	for index, ordinals := range [][]region.InstanceIndex{{1}, {0, 2}} {
-		services[0].Instances = append(slices.Clone(services[0].Instances), manifest.Instance{Port: 6})
-		detail, err := (&history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Services: services, Ordinals: [][]region.InstanceIndex{ordinals}}).Encode()
-		if err != nil {
-			t.Fatal(err)
+// P3. db/0 runs at port 5. Each version adds an ordinal at port 6, and the second one removes the first such ordinal.
+func TestCheckerAcceptsOnlyAReturnToTheFormerPortWithoutUIDs(t *testing.T) {
+	for name, test := range map[string]struct {
+		versions    [][]region.InstanceIndex
+		isViolation bool
+	}{
+		"db/0 stays at the port that it has yet to leave": {[][]region.InstanceIndex{{1}, {0, 2}}, false},
+		"the former port is not declared again":           {[][]region.InstanceIndex{{1}, {2}}, true},
+		"both ports were declared together":               {[][]region.InstanceIndex{{0, 1}, {0, 2}}, true},
+	} {
+		declared, _ := historytest.LoadRegion(t, `{name: db, machines: [m1], port: 5}`, "")
+		events, services := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2; 1 start+ready db/0"), slices.Clone(declared.Services)
+		for index, ordinals := range test.versions {
+			services[0].Instances = append(slices.Clone(services[0].Instances), manifest.Instance{Port: 6})
+			detail, err := (&history.Declaration{Domains: declared.Domains, Machines: declared.Machines, Services: services, Ordinals: [][]region.InstanceIndex{ordinals}}).Encode()
+			if err != nil {
+				t.Fatal(err)
+			}
+			events = append(events, history.Event{
+				Kind: history.PlanActivated, Time: historytest.ToInstant(float64(2 + index)), LedgerIndex: region.LedgerIndex(1 + index), Generation: region.Generation(2 + index), Detail: detail,
+			})
 		}
-		events = append(events, history.Event{
-			Kind: history.PlanActivated, Time: historytest.ToInstant(float64(2 + index)), LedgerIndex: region.LedgerIndex(1 + index), Generation: region.Generation(2 + index), Detail: detail,
-		})
-	}
-	checker := NewChecker(topology.New(declared), protocolHeader)
-	for _, event := range events {
-		if err := checker.Observe(&event); err != nil {
-			t.Fatal(err)
+		checker := NewChecker(topology.New(declared), protocolHeader)
+		for _, event := range events {
+			if err := checker.Observe(&event); err != nil {
+				t.Fatal(err)
+			}
+		}
+		report := checker.Finish()
+		if actual := report.FormatViolations(); strings.Contains(actual, "db/2 replaces an instance with the same machine and port") != test.isViolation {
+			t.Errorf("%s: the violations are %q, expected one for db/2: %t", name, actual, test.isViolation)
 		}
 	}
-	report := checker.Finish()
-	testsupport.ExpectKnownIssue(t, strings.Contains(report.FormatViolations(), "db/2 replaces an instance with the same machine and port"), "the checker reports P3 for db/2")
 }

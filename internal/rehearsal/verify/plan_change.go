@@ -135,12 +135,12 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 		isRelocated[next.GetInstanceID(move.Service, move.Origin)], isRelocated[next.GetInstanceID(move.Service, move.Destination)] = true, true
 	}
 	for service := range region.ServiceID(len(next.Services)) {
-		isRemoved := map[manifest.Instance]bool{}
+		isRemoved, hasReturned := map[manifest.Instance]bool{}, map[region.InstanceID]bool{}
 		for ordinal, placement := range next.Services[service].Instances {
 			switch id := next.GetInstanceID(service, region.InstanceIndex(ordinal)); {
 			case isRelocated[id]:
 			case previous.IsDeclared(id) && !next.IsDeclared(id):
-				isRemoved[placement] = isRemoved[placement] || !slices.ContainsFunc(slices.Collect(next.ListOtherPlacements(id)), next.IsDeclared)
+				isRemoved[placement] = isRemoved[placement] || !c.returnsToFormerRow(id, hasReturned) && !slices.ContainsFunc(slices.Collect(next.ListOtherPlacements(id)), next.IsDeclared)
 			case !isRemoved[placement] || ordinal < len(previous.Services[service].Instances):
 			case next.HasUIDs() && hasChosenIdentity(next, id):
 			case next.HasUIDs() || !isRollback || !restoresDirectories(next, service, placement):
@@ -148,18 +148,6 @@ func (c *Checker) checkMatching(previous *topology.Topology) {
 			}
 		}
 	}
-}
-
-// restoresDirectories judges a version without UIDs. It reports whether next declares exactly the data directories of a placement that an earlier version did, and the previous one did not.
-// Such a rollback may exchange one duplicate for another, whose ordinal is new if its row was reclaimed meanwhile.
-func restoresDirectories(next *topology.Topology, service region.ServiceID, placement manifest.Instance) bool {
-	declared, previous := next.ListDirectories(service, placement), next.Versions[len(next.Versions)-2]
-	if slices.Equal(previous.ListDirectories(service, placement), declared) || next.ReclaimsDeclaredRow(service, placement) {
-		return false
-	}
-	return slices.ContainsFunc(next.Versions[:len(next.Versions)-1], func(earlier *topology.Topology) bool {
-		return slices.Equal(earlier.ListDirectories(service, placement), declared)
-	})
 }
 
 // locateOrigin returns the instance that stands for the origin of move in version.
