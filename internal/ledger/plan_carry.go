@@ -63,7 +63,7 @@ func (s *State) carryInstances(next *plan.Plan, reused []region.InstanceID) []In
 			}
 		case record.Failures > 0 && next.Services[placement.Service].LaunchChangeCount != s.plan.Services[placement.Service].LaunchChangeCount:
 			record.Failures = 0 // the new command may be the repair
-		case record.Failures > 0 && next.GetDirectoryChoice(region.InstanceID(i)) != s.plan.GetDirectoryChoice(region.InstanceID(i)):
+		case record.Failures > 0 && next.GetDirectoryDecision(region.InstanceID(i)) != s.plan.GetDirectoryDecision(region.InstanceID(i)):
 			record.Failures = 0
 		}
 	}

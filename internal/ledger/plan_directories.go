@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -13,16 +11,6 @@ func (s *State) NoteProcesses(successor *plan.Successor) {
 		predecessor, exists := s.findAwaitedPredecessor(declared)
 		return exists && predecessor == former
 	})
-}
-
-// CheckDirectoriesKept fails if next gives another data directory to an instance that may have a process.
-func (s *State) CheckDirectoriesKept(next *plan.Plan) error {
-	for _, id := range plan.ListDirectoryChanges(s.plan, next) {
-		if s.mayHaveProcess(id) {
-			return fmt.Errorf("the change gives %s another data directory while it may run; repeat the command, or run lumen stop %[1]s first", s.plan.FormatInstance(id))
-		}
-	}
-	return nil
 }
 
 // inheritDirectoryRecords keeps a prepare command and a oneshot from running again in this boot, in the data

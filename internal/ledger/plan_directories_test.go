@@ -25,8 +25,18 @@ func TestInstanceWaitsForAnEarlierRemovalInItsDirectory(t *testing.T) {
 }
 
 func TestTakeoverThatVersion2WouldNotHoldIsRefused(t *testing.T) {
-	l := newLedgerWithRemovedHeir(t)
-	l.stageManifest(regiontest.TwoMachines + "services: [{name: db, machines: [m1, m2], port: 1}]")
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1, m2], port: 1}]")
+	l.plan = l.plan.WithoutUIDs() // version 2 has no other plans
+	stageServices := func(services string) PlanActivation {
+		return l.stagePlan(func(successor *plan.Successor) {
+			successor.KeepLegacyFormat()
+			successor.Declare(regiontest.CompilePlan(t, regiontest.TwoMachines+"services: ["+services+"]"), true)
+		})
+	}
+	l.expectActivation(stageServices("{name: db, machines: [m1, m2], port: 2}"), "")
+	l.startInstance("db/0")
+	l.expectActivation(stageServices(""), "")
+	stageServices("{name: db, machines: [m1, m2], port: 1}")
 	next, err := l.StagedPlan().Decode()
 	if err != nil {
 		t.Fatal(err)

@@ -125,6 +125,18 @@ func TestD1HoldOutlastsChangeOfPortAndRollback(t *testing.T) {
 	l.expectHolds("")
 }
 
+func TestHoldFollowsTheLastRowOfItsUID(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [{machine: m1, id: a}], port: 1}]")
+	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})
+	l.passTime(2 * DefaultHoldDelay)
+	l.changeServices("", false, "")
+	l.changeServices("{name: db, machines: [{machine: m1, id: a}], port: 2}", false, "")
+	l.expectHolds("db/0")
+	l.submitControl(ActionStart, "db/0")
+	l.changeServices("{name: db, machines: [{machine: m1, id: a}], port: 1}", false, "")
+	l.expectHolds("")
+}
+
 func TestPlanThatDeclaresThePredecessorAgainEndsTheHold(t *testing.T) {
 	for first, second := range map[string]string{"m1": "m2", "{machine: m1, id: a}": "{machine: m2, id: b}"} { // one UID, and two
 		l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: ["+first+"]}]")
@@ -224,6 +236,20 @@ func TestRollbackAcrossAPortChangeAndAMoveNeedsAClosedGrant(t *testing.T) {
 		restorePlan("")
 		l.expectStopHolds("")
 	}
+}
+
+// The rollback adds a row for the origin of the move, of which the ledger has no record yet.
+func TestRollbackThatAddsARowOnAnUnaccountedMachineIsRefused(t *testing.T) {
+	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(0, m2, 0) }), "")
+	earlier := l.plan
+	for _, services := range []string{"{name: db, machines: [m2]}", "{name: db, machines: [m2]}, {name: web, machines: [m2]}", "{name: web, machines: [m2]}"} {
+		l.applyWithReuse(regiontest.TwoMachines + "services: [" + services + "]")
+	}
+	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
+	activation := l.stagePlan(func(successor *plan.Successor) { successor.Restore(earlier) })
+	activation.HoldsTakeovers = true
+	l.expectActivation(activation, "may still run at its old one on m1")
 }
 
 // P3

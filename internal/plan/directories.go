@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/manifest"
 )
 
 // SharesDirectory reports whether two rows of one machine have the same data directory. No two declared ones do.
@@ -13,30 +12,6 @@ func (p *Plan) SharesDirectory(a, b region.InstanceID) bool {
 		return p.GetDirectoryOwner(a) == p.GetDirectoryOwner(b)
 	}
 	return a == b || (!p.IsFirstPlacement(a) || !p.IsFirstPlacement(b)) && p.GetServiceID(a) == p.GetServiceID(b) && p.GetUID(a) == p.GetUID(b)
-}
-
-// ListPortChanges pairs, in the order of their indexes, the instances of one service and machine that next
-// removes from active with those that it adds. A stateless service has no data to pass on.
-// Stored entries replay with these pairs. ListDirectoryTransfers says which directories a plan has passed on.
-func ListPortChanges(active, next *Plan) (changes []Move) {
-	for service := range active.Services {
-		former, present := active.Services[service].Instances, next.Services[service].Instances
-		if next.Services[service].Replace == manifest.ReplaceAlways || slices.Equal(former, present) {
-			continue
-		}
-		removed := map[region.MachineID][]region.InstanceID{}
-		for _, id := range former {
-			if placement := &next.Instances[id]; placement.IsRemoved {
-				removed[placement.Machine] = append(removed[placement.Machine], id)
-			}
-		}
-		for _, id := range present {
-			if machine := next.Instances[id].Machine; !active.IsDeclared(id) && len(removed[machine]) > 0 {
-				changes, removed[machine] = append(changes, Move{removed[machine][0], id}), removed[machine][1:]
-			}
-		}
-	}
-	return changes
 }
 
 // IsDeclared reports whether the plan has an instance, and has not removed it. It needs Instances.
@@ -62,35 +37,13 @@ func ListAddedInstances(active, next *Plan) (added []region.InstanceID) {
 }
 
 // ListDirectoryTransfers pairs each instance that next removes from active with the added one that has its data directory.
-func ListDirectoryTransfers(active, next *Plan) (transfers []Move) {
-	if next.HasUIDs() {
-		return slices.DeleteFunc(ListContinuations(active, next), func(move Move) bool {
-			return next.Instances[move.Origin].Machine != next.Instances[move.Destination].Machine
-		})
+func ListDirectoryTransfers(active, next *Plan) []Move {
+	if !next.HasUIDs() {
+		return listLegacyTransfers(active, next)
 	}
-	origins := map[region.InstanceID]region.InstanceID{} // by owner
-	for _, id := range ListAddedInstances(next, active) {
-		origins[active.GetDirectoryOwner(id)] = id
-	}
-	for _, id := range ListAddedInstances(active, next) {
-		if origin, exists := origins[next.GetDirectoryOwner(id)]; exists {
-			transfers = append(transfers, Move{origin, id})
-		}
-	}
-	return transfers
-}
-
-// ListDirectoryChanges returns the rows of active to which next gives another owner, in ascending order.
-func ListDirectoryChanges(active, next *Plan) (ids []region.InstanceID) {
-	for _, owners := range []map[region.InstanceID]region.InstanceID{active.legacy.directoryOwners, next.legacy.directoryOwners} {
-		for id := range owners {
-			if int(id) < len(active.Instances) && active.GetDirectoryOwner(id) != next.GetDirectoryOwner(id) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.DeleteFunc(ListContinuations(active, next), func(move Move) bool {
+		return next.Instances[move.Origin].Machine != next.Instances[move.Destination].Machine
+	})
 }
 
 // ListDirectoryUsers returns the rows, removed ones and id included, that have the data directory of id.

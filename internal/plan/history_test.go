@@ -32,12 +32,15 @@ type planHistory struct {
 	reclaimsRows bool
 	// isLegacy makes the next version one without UIDs.
 	isLegacy bool
+	// refusesUnrecorded stands for a move without --directories-checked.
+	refusesUnrecorded bool
 	// usesRenamedFrom gives a renamed machine another address.
 	usesRenamedFrom bool
 	// omitsRenamedFrom leaves only that address of usesRenamedFrom.
 	omitsRenamedFrom bool
 	renameCounts     [hostCount]int
 	isDown           [hostCount]bool
+	isAbsent         [hostCount]bool // from the next manifest
 	generation       region.Generation
 
 	versions      []*plan.Plan
@@ -45,7 +48,8 @@ type planHistory struct {
 	lastSuccessor *plan.Successor
 	stores        [hostCount]*instancedir.Store
 	storePlans    [hostCount]*plan.Plan
-	launches      []launch // by index
+	storeNames    [hostCount]string // of the machines
+	launches      []launch          // by index
 }
 
 // launch is the result of a start.
@@ -98,6 +102,14 @@ func (h *planHistory) compileManifest(placements string) *plan.Plan {
 		}
 		declared.Machines = append(declared.Machines, machine)
 	}
+	if absent := slices.Index(h.isAbsent[:], true); absent >= 0 {
+		declared.Machines, declared.FormerMachineNames = slices.Delete(declared.Machines, absent, absent+1), nil
+		for i := range service.Instances {
+			if int(service.Instances[i].Machine) > absent {
+				service.Instances[i].Machine--
+			}
+		}
+	}
 	if h.omitsRenamedFrom {
 		clear(declared.FormerMachineNames)
 	}
@@ -123,6 +135,9 @@ func (h *planHistory) tryChange(change func(*plan.Successor)) error {
 	}
 	successor.RevokeMachines(isAnyMachine, isNoMachine)
 	next, err := successor.Build()
+	if unrecorded := successor.ListUnrecordedDirectories(); h.refusesUnrecorded && len(unrecorded) > 0 {
+		return fmt.Errorf("the directories are not recorded: %v", unrecorded)
+	}
 	if err == nil {
 		h.activatePlan(next)
 	}
@@ -188,7 +203,7 @@ func (h *planHistory) activatePlan(built *plan.Plan) {
 	h.requireSuccess(err)
 	h.versions, h.launches = append(h.versions, active), make([]launch, len(active.Services[0].Instances))
 	for host := range hostCount {
-		if h.isDown[host] {
+		if h.isDown[host] || h.isAbsent[host] {
 			continue
 		}
 		h.storePlans[host], err = plan.DecodeForMachine(encoded, h.findMachine(host))
@@ -202,9 +217,11 @@ func (h *planHistory) activatePlan(built *plan.Plan) {
 
 // setRequests starts the agent of a host if it has none.
 func (h *planHistory) setRequests(host int, replacements ...region.InstanceID) {
-	if h.stores[host] == nil {
+	if name := h.getActive().Machines[h.findMachine(host)].Name; h.stores[host] == nil || h.storeNames[host] != name {
 		records := planrequest.Records(func() *plan.Plan { return h.storePlans[host] })
-		h.stores[host] = instancedir.NewStore(instancedir.Config{Path: h.getHostDirectory(host), Records: records, Logger: slog.New(slog.DiscardHandler), SkipsSync: true})
+		h.storeNames[host], h.stores[host] = name, instancedir.NewStore(instancedir.Config{
+			Path: h.getHostDirectory(host), MachineName: name, Records: records, Logger: slog.New(slog.DiscardHandler), SkipsSync: true,
+		})
 	}
 	var requests []instancedir.Request
 	for _, id := range slices.Concat(h.storePlans[host].ListHostedInstances(h.findMachine(host)), replacements) {

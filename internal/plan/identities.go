@@ -21,8 +21,9 @@ type identityTable struct {
 	sortedInherited []inheritedUID
 	// These mark the removed rows after which another has had their UID, or their placement.
 	isVacated, isSuperseded map[region.InstanceID]bool
+	isRetired               map[region.InstanceID]bool   // see IsRetired
 	ids                     map[region.InstanceID]string // of the last row of each instance that has one
-	choices                 map[region.InstanceID]region.DirectoryChoice
+	choices                 map[region.InstanceID]region.DirectoryDecision
 	formerNames             map[region.MachineID]string
 
 	// The next three are for the rows and the directories from before the UIDs.
@@ -63,7 +64,7 @@ func (t *identityTable) clone() identityTable {
 	return identityTable{
 		series: cloneMap(t.series), inherited: cloneMap(t.inherited), isSuperseded: cloneMap(t.isSuperseded), isUnattributed: cloneMap(t.isUnattributed),
 		ids: cloneMap(t.ids), choices: cloneMap(t.choices), formerNames: cloneMap(t.formerNames),
-		legacyDirectories: cloneMap(t.legacyDirectories), aliases: cloneMap(t.aliases), isVacated: cloneMap(t.isVacated),
+		legacyDirectories: cloneMap(t.legacyDirectories), aliases: cloneMap(t.aliases), isVacated: cloneMap(t.isVacated), isRetired: cloneMap(t.isRetired),
 	}
 }
 
@@ -71,6 +72,7 @@ func (t *identityTable) deleteRow(id region.InstanceID) {
 	delete(t.inherited, id)
 	delete(t.isVacated, id)
 	delete(t.isSuperseded, id)
+	delete(t.isRetired, id)
 	delete(t.isUnattributed, id)
 	delete(t.legacyDirectories, id)
 	delete(t.ids, id)
@@ -120,17 +122,21 @@ func (p *Plan) HasIssuedUID(service region.ServiceID, uid region.InstanceUID) bo
 	return int(uid.Ordinal) < p.CountOrdinals(service) && p.buildUID(service, uid.Ordinal) == uid
 }
 
-// DeclaresUID reports whether a declared instance of service has uid. It visits all of them.
-func (p *Plan) DeclaresUID(service region.ServiceID, uid region.InstanceUID) bool {
+// FindDeclaredUID returns the declared instance of service that has uid. It visits all of them.
+func (p *Plan) FindDeclaredUID(service region.ServiceID, uid region.InstanceUID) (id region.InstanceID, isDeclared bool) {
 	getOrdinal := p.buildOrdinalLookup(service)
 	for index := range region.InstanceIndex(p.CountServiceInstances(service)) {
 		id := p.GetInstanceID(service, index)
 		if inherited, isInherited := p.identities.findInherited(id); isInherited && inherited == uid || !isInherited && p.buildUID(service, getOrdinal(id)) == uid {
-			return true
+			return id, true
 		}
 	}
-	return false
+	return 0, false
 }
+
+// IsRetired reports whether a change has ended the instance of a row. It has not if it also removes the machine, which may return under
+// another name, or restores a UID of the service that was not retired, which may be the same instance.
+func (p *Plan) IsRetired(id region.InstanceID) bool { return p.identities.isRetired[id] }
 
 // GetManifestID returns the id that the manifest gives to an instance, or "". An agent's plan has only those of its machine.
 func (p *Plan) GetManifestID(id region.InstanceID) string { return p.identities.ids[id] }
@@ -140,8 +146,8 @@ func (p *Plan) FormatManifestID(id region.InstanceID) string {
 	return cmp.Or(p.GetManifestID(id), p.GetUID(id).String())
 }
 
-// GetDirectoryChoice returns what lumen move has decided for a declared instance, region.ChoiceUndecided, or "".
-func (p *Plan) GetDirectoryChoice(id region.InstanceID) region.DirectoryChoice {
+// GetDirectoryDecision returns what lumen move has decided for a declared instance.
+func (p *Plan) GetDirectoryDecision(id region.InstanceID) region.DirectoryDecision {
 	return p.identities.choices[id]
 }
 
@@ -176,6 +182,16 @@ func ListContinuations(active, next *Plan) (continuations []Move) {
 		}
 	}
 	return continuations
+}
+
+// FindFormerRow returns the row of active in which the instance that next adds as id was last declared, or else id.
+func FindFormerRow(active, next *Plan, id region.InstanceID) region.InstanceID {
+	for _, other := range next.ListOtherPlacements(id) {
+		if active.IsDeclared(other) || active.HasUIDs() && next.HasSameInstance(active, other) && !active.identities.isVacated[other] {
+			return other
+		}
+	}
+	return id
 }
 
 // indexUIDs needs the ordinals and each Service.Instances.
@@ -236,27 +252,40 @@ func (s *Successor) assignSeries() {
 	}
 }
 
-// markSupersededRows needs the derived fields of the next plan. A manifest prefers the other removed rows of a placement.
-func (s *Successor) markSupersededRows() {
+// markRemovedRows needs the derived fields of the next plan. A manifest prefers the rows of a placement that are not superseded.
+func (s *Successor) markRemovedRows() {
 	active, p := s.active, s.next
-	t := &p.identities
+	t, restoresUID := &p.identities, map[region.ServiceID]bool{}
+	for _, id := range ListAddedInstances(active, p) {
+		others := p.ListOtherPlacements(id)
+		isNew := p.IsFirstPlacement(id) && !p.HasSameInstance(active, id)
+		if !isNew && !t.isRetired[id] && !slices.ContainsFunc(others, active.IsDeclared) {
+			restoresUID[p.Instances[id].Service] = true
+		}
+		delete(t.isSuperseded, id)
+		delete(t.isVacated, id)
+		delete(t.isRetired, id)
+		for _, other := range others {
+			t.isVacated[other] = true
+			delete(t.isRetired, other)
+			delete(t.ids, other)
+		}
+	}
 	for _, removed := range ListAddedInstances(p, active) {
 		delete(t.choices, removed)
-		if !p.GetService(removed).MayHaveData() {
+		row := p.Instances[removed]
+		if !p.Services[row.Service].MayHaveData() {
 			continue
 		}
-		for _, id := range active.listDuplicates(active.Instances[removed]) {
+		if !t.isVacated[removed] && !restoresUID[row.Service] && !p.Machines[row.Machine].IsRemoved {
+			for _, id := range append(p.ListOtherPlacements(removed), removed) {
+				t.isRetired[id] = true
+			}
+		}
+		for _, id := range active.listDuplicates(row) {
 			if !active.IsDeclared(id) && !p.IsDeclared(id) && p.HasSameInstance(active, id) {
 				t.isSuperseded[id] = true
 			}
-		}
-	}
-	for _, id := range ListAddedInstances(active, p) {
-		delete(t.isSuperseded, id)
-		delete(t.isVacated, id)
-		for _, other := range p.ListOtherPlacements(id) {
-			t.isVacated[other] = true
-			delete(t.ids, other)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func newHistory(t *testing.T, manifests ...string) *planHistory {
@@ -241,10 +240,12 @@ func TestWipedInstanceTakesNoDirectoryOfAForgottenSibling(t *testing.T) {
 }
 
 // The instance of db-6-0 has port 5 last, after that of db-5-0 was removed.
-func TestForgottenInstanceFindsTheLastDirectoryOfItsPort(t *testing.T) {
+func TestForgottenInstanceNeedsADecisionBetweenTwoDirectoriesOfItsPort(t *testing.T) {
 	h := newHistory(t, "m1:5 m1:6", "m1:6", "m1:6 m2:5", "m1:5 m2:5", "m2:5", "m2:5 m3:5 m3:6")
 	h.expectNoRows(1)
 	h.applyManifests("m2:5 m3:5 m3:6 m1:5")
+	h.expectDirectories("m2-5-0 m3-5-0 m3-6-0 refused")
+	h.chooseDirectory(3, "db-6-0")
 	h.expectDirectories("m2-5-0 m3-5-0 m3-6-0 m1-6-0")
 }
 
@@ -257,12 +258,69 @@ func TestInstanceFindsItsDirectoryWhenOnlyItsLastRowWasReused(t *testing.T) {
 	}
 }
 
-func TestKnownNewDataAlsoCoversALaterLossOfTheIdentity(t *testing.T) {
+func TestDecisionDoesNotCoverALaterLossOfTheIdentity(t *testing.T) {
+	for _, choice := range []region.DirectoryChoice{region.ChoiceNewData, region.ChoiceChecked} {
+		h := newHistory(t, "m1:5 m2:6", "m1:5")
+		h.requireSuccess(os.Rename(filepath.Join(h.getHostDirectory(2), "db-6-0"), filepath.Join(h.getHostDirectory(2), "db-5-0")))
+		h.requireSuccess(h.tryMove(0, "m2:5", choice))
+		h.expectDirectories("m2-5-1")
+		h.requireSuccess(os.Remove(filepath.Join(h.getHostDirectory(2), "db-5-1", "identity")))
+		h.applyManifests("m2:5")
+		h.expectDirectories("refused")
+		h.chooseDirectory(0, choice)
+		h.expectDirectories("m2-5-2")
+	}
+}
+
+func TestAppliedChoiceTakesNoLaterDirectoryWithItsName(t *testing.T) {
 	h := newHistory(t, "m1:5")
-	h.requireSuccess(h.tryMove(0, "m2:5", region.ChoiceNewData))
-	h.requireSuccess(os.Remove(filepath.Join(h.getHostDirectory(2), "db-5-0", "identity")))
-	h.applyManifests("m2:5")
-	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+	h.chooseDirectory(0, "db-6-0") // absent, so it keeps its own
+	h.applyManifests("m1:5 m1:6")
+	h.expectDirectories("m1-5-0 m1-6-0")
+}
+
+func TestRetirementOutlastsItsRowAndTheAgent(t *testing.T) {
+	h := newHistory(t, "m1:5 m2:5", "m2:5 m3:5", "m2:5 m3:5 m0:5")
+	h.expectNoRows(1)
+	h.stores[1] = nil
+	h.applyManifests("m2:5 m3:5 m0:5 m1:6")
+	h.expectDirectories("m2-5-0 m3-5-0 m0-5-0 m1-6-0")
+}
+
+func TestUndeclaredRenameInTwoChangesNeedsADecision(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		h := &planHistory{t: t, root: t.TempDir(), reclaimsRows: true, isLegacy: isLegacy, usesRenamedFrom: true, omitsRenamedFrom: true}
+		h.applyManifests("m1:5 m2:5")
+		h.isAbsent[1] = true
+		h.applyManifests("m2:5")
+		h.isAbsent[1], h.renameCounts[1] = false, 1
+		h.applyManifests("m1:6 m2:5")
+		h.expectDirectories("refused m2-5-0")
+	}
+}
+
+func TestUndeclaredRenameToAFormerNameNeedsADecision(t *testing.T) {
+	h := newHistory(t, "m1:5 m2:5")
+	h.reclaimsRows, h.usesRenamedFrom, h.renameCounts[1] = false, true, 1
+	h.applyManifests("m1:5 m2:5")
+	h.renameCounts[1] = 0
+	h.applyManifests("m1:6 m2:5")
+	h.expectDirectories("refused m2-5-0")
+}
+
+// The disk of m1 is now in the host that the manifest adds as m3, and a later change removes m1.
+func TestNewInstanceIsRefusedBesideTheDataOfAMachineThatIsStillDeclared(t *testing.T) {
+	for port, expected := range map[string]string{"5": "m2-5-0 m3-5-0", "6": "m2-5-0 refused"} {
+		h := newHistory(t, "m1:5 m2:5")
+		h.requireSuccess(os.Rename(h.getHostDirectory(1), h.getHostDirectory(3)))
+		h.applyManifests("m1:5 m2:5 m3:" + port)
+		if h.launches[2].refusal == nil {
+			t.Errorf("the instance at port %s starts in %s, expected a refusal", port, h.launches[2].name)
+		}
+		h.isAbsent[1] = true
+		h.applyManifests("m2:5 m3:" + port)
+		h.expectDirectories(expected)
+	}
 }
 
 // newHistoryWithUndeclaredRename gives m1 another name and address without renamed_from.

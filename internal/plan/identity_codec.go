@@ -14,14 +14,21 @@ import (
 )
 
 func (t *identityTable) encode(message *lumenpb.EncodedPlan) {
+	choices := make(map[region.InstanceID]region.DirectoryChoice, len(t.choices))
+	for id, decision := range t.choices {
+		choices[id] = decision.Choice
+	}
 	rows, series, aliases := &lumenpb.PlanIdentities{
 		InheritingRows: listSortedKeys(t.inherited), VacatedRows: listSortedKeys(t.isVacated),
-		SupersededRows: listSortedKeys(t.isSuperseded), UnattributedRows: listSortedKeys(t.isUnattributed),
-		LegacyDirectories: encodeNames(t.legacyDirectories), DirectoryChoices: encodeNames(t.choices), FormerMachineNames: encodeNames(t.formerNames),
+		SupersededRows: listSortedKeys(t.isSuperseded), UnattributedRows: listSortedKeys(t.isUnattributed), RetiredRows: listSortedKeys(t.isRetired),
+		LegacyDirectories: encodeNames(t.legacyDirectories), DirectoryChoices: encodeNames(choices), FormerMachineNames: encodeNames(t.formerNames),
 	}, &lumenpb.PlanUIDSeries{}, &lumenpb.PlanUIDAliases{}
 	for _, row := range rows.InheritingRows {
 		uid := t.inherited[region.InstanceID(row)]
 		rows.InheritedSeries, rows.InheritedOrdinals = append(rows.InheritedSeries, uint32(uid.Series)), append(rows.InheritedOrdinals, uint32(uid.Ordinal))
+	}
+	for _, row := range rows.DirectoryChoices.GetRows() {
+		rows.ChoiceGenerations = append(rows.ChoiceGenerations, uint32(t.choices[region.InstanceID(row)].Generation))
 	}
 	for _, service := range listSortedKeys(t.series) {
 		for _, entry := range t.series[region.ServiceID(service)] {
@@ -61,20 +68,21 @@ func (p *Plan) decodeIdentities(message *lumenpb.EncodedPlan, machine *region.Ma
 		aliases = &lumenpb.PlanUIDAliases{}
 	}
 	p.identities = p.identities.clone()
-	t, rowCount := &p.identities, p.CountInstances()
+	t, rowCount, choices := &p.identities, p.CountInstances(), map[region.InstanceID]region.DirectoryChoice{}
 	isKept := func(id region.InstanceID) bool { return machine == nil || p.IsPlacedOn(id, *machine) }
 	if err := errors.Join(
 		checkColumnLengths("UID series", len(series.Services), len(series.FirstOrdinals), len(series.Series)),
 		checkColumnLengths("UID aliases", len(aliases.Services), len(aliases.FormerOrdinals), len(aliases.Ordinals)),
 		checkColumnLengths("inherited UIDs", len(rows.InheritingRows), len(rows.InheritedSeries), len(rows.InheritedOrdinals)),
-		decodeNames(t.ids, message.InstanceIds, rowCount, isKept), decodeNames(t.choices, rows.DirectoryChoices, rowCount, isKept),
+		checkColumnLengths("directory choices", len(rows.DirectoryChoices.GetRows()), len(rows.ChoiceGenerations)),
+		decodeNames(t.ids, message.InstanceIds, rowCount, isKept), decodeNames(choices, rows.DirectoryChoices, rowCount, isKept),
 		decodeNames(t.legacyDirectories, rows.LegacyDirectories, rowCount, isKept),
 		decodeNames(t.formerNames, rows.FormerMachineNames, len(p.Machines), func(region.MachineID) bool { return true }),
 	); err != nil {
 		return err
 	}
 	if !column.AreBelow(slices.Concat(series.Services, aliases.Services), len(p.Services)) ||
-		!column.AreBelow(slices.Concat(rows.InheritingRows, rows.VacatedRows, rows.SupersededRows, rows.UnattributedRows), rowCount) {
+		!column.AreBelow(slices.Concat(rows.InheritingRows, rows.VacatedRows, rows.SupersededRows, rows.UnattributedRows, rows.RetiredRows), rowCount) {
 		return fmt.Errorf("a UID is not of the %d services and %d instances", len(p.Services), rowCount)
 	}
 	if !slices.IsSorted(rows.InheritingRows) {
@@ -83,6 +91,11 @@ func (p *Plan) decodeIdentities(message *lumenpb.EncodedPlan, machine *region.Ma
 	for _, name := range t.legacyDirectories {
 		if name == "" || strings.ContainsRune(name, '/') || strings.HasPrefix(name, ".") {
 			return fmt.Errorf("%.80q is not the name of a data directory", name)
+		}
+	}
+	for i, id := range column.Convert[region.InstanceID](rows.DirectoryChoices.GetRows()) {
+		if choice, isKept := choices[id]; isKept {
+			t.choices[id] = region.DirectoryDecision{Choice: choice, Generation: region.Generation(rows.ChoiceGenerations[i])}
 		}
 	}
 	for i, service := range column.Convert[region.ServiceID](series.Services) {
@@ -101,7 +114,9 @@ func (p *Plan) decodeIdentities(message *lumenpb.EncodedPlan, machine *region.Ma
 			t.inherited[row] = uid
 		}
 	}
-	for flags, ids := range map[*map[region.InstanceID]bool][]uint32{&t.isVacated: rows.VacatedRows, &t.isSuperseded: rows.SupersededRows, &t.isUnattributed: rows.UnattributedRows} {
+	for flags, ids := range map[*map[region.InstanceID]bool][]uint32{
+		&t.isVacated: rows.VacatedRows, &t.isSuperseded: rows.SupersededRows, &t.isUnattributed: rows.UnattributedRows, &t.isRetired: rows.RetiredRows,
+	} {
 		for _, id := range column.Convert[region.InstanceID](ids) {
 			if isKept(id) {
 				(*flags)[id] = true

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -34,11 +35,14 @@ type operatorModel struct {
 	addedCount  int
 	// mayRefuse is set once the plan may lack the owner of a directory.
 	mayRefuse bool
+	// retirementHosts has, by token, the host from which a change of its own has removed the instance.
+	retirementHosts map[string]int
 }
 
 type operatorIntent struct {
 	databases    []database
 	renameCounts [hostCount]int
+	lacksHost    bool // no later step returns to this version
 }
 
 func (m *operatorModel) listDatabases() []database {
@@ -73,12 +77,16 @@ func (m *operatorModel) commit(databases []database, err error) {
 		m.renameCounts = m.intents[len(m.intents)-1].renameCounts
 		return
 	}
-	m.intents = append(m.intents, operatorIntent{databases, m.renameCounts})
+	m.intents = append(m.intents, operatorIntent{databases, m.renameCounts, slices.Contains(m.isAbsent[:], true)})
+	for _, d := range databases {
+		delete(m.retirementHosts, d.token)
+	}
 	for index, d := range databases {
 		if m.isDown[d.host] {
 			continue
 		}
-		if m.launches[index].refusal != nil && m.mayRefuse && m.getActive().HasUIDs() {
+		if m.launches[index].refusal != nil && (m.mayRefuse || m.hasUnexplainedData(d)) {
+			m.isLegacy = false // a choice needs UIDs
 			choice := region.ChoiceNewData
 			if name, hasData := m.directories[fmt.Sprint(d.token, " ", d.host)]; hasData {
 				choice = region.DirectoryChoice(name)
@@ -95,6 +103,44 @@ func (m *operatorModel) commit(databases []database, err error) {
 			m.tokensByUID[uid] = d.token
 		}
 	}
+}
+
+// hasUnexplainedData reports whether d has no data on its host, and that has the data of an instance which is neither declared nor retired there.
+func (m *operatorModel) hasUnexplainedData(d database) bool {
+	for key := range m.directories {
+		token, isOnHost := strings.CutSuffix(key, fmt.Sprint(" ", d.host))
+		host, isRetired := m.retirementHosts[token]
+		isDeclared := slices.ContainsFunc(m.listDatabases(), func(other database) bool { return other.token == token })
+		if isOnHost && !isDeclared && !(isRetired && host == d.host) && !strings.HasPrefix(token, "replacement") {
+			return m.directories[fmt.Sprint(d.token, " ", d.host)] == ""
+		}
+	}
+	return false
+}
+
+// renameWithoutDeclaration gives a host another address and a new or a former name, and its instances other ports.
+func (m *operatorModel) renameWithoutDeclaration(host int) {
+	m.recordMoves()
+	databases := m.listDatabases()
+	if m.mayRefuse, m.omitsRenamedFrom = true, true; rapid.Bool().Draw(m.random, "two changes") && !m.isLegacy {
+		others := slices.DeleteFunc(m.listDatabases(), func(d database) bool { return d.host == host })
+		m.isAbsent[host] = true
+		m.commit(others, m.declare(others))
+		m.isAbsent[host] = false
+	}
+	if m.renameCounts[host] > 0 && rapid.Bool().Draw(m.random, "former name") {
+		m.renameCounts[host]--
+	} else {
+		m.renameCounts[host]++
+	}
+	for i := range databases {
+		if databases[i].host == host {
+			m.addedCount++
+			databases[i].port = 100 + m.addedCount
+		}
+	}
+	m.commit(databases, m.declare(databases))
+	m.omitsRenamedFrom = false
 }
 
 func (m *operatorModel) checkLaunch(token string, started launch) {
@@ -135,14 +181,23 @@ func (m *operatorModel) recordMoves() {
 	m.commit(m.listDatabases(), m.tryChange(func(s *plan.Successor) { s.Declare(declared, false) }))
 }
 
+func (m *operatorModel) drawVersion() int {
+	return rapid.IntRange(0, len(m.versions)-1).Filter(func(version int) bool { return !m.intents[version].lacksHost }).Draw(m.random, "version")
+}
+
 func (m *operatorModel) takeStep() {
 	databases := m.listDatabases()
 	index := rapid.IntRange(0, len(databases)-1).Draw(m.random, "index")
 	host := rapid.IntRange(0, 2).Draw(m.random, "host")
-	switch step := rapid.SampledFrom([]string{"move", "move", "ports", "ports", "add", "remove", "rename", "rollback", "replace", "restart", "outage", "recover", "upgrade"}).Draw(m.random, "step"); step {
+	switch step := rapid.SampledFrom([]string{
+		"move", "move", "ports", "ports", "add", "remove", "rename", "rollback", "replace", "restart", "outage", "recover", "upgrade", "undeclared rename", "lose identity",
+	}).Draw(m.random, "step"); step {
 	case "move":
 		databases[index] = m.drawPlacement(databases, databases[index], false)
-		m.commit(databases, m.tryMove(index, databases[index].formatPlacement(), ""))
+		m.refusesUnrecorded = m.renameCounts != [hostCount]int{}
+		err := m.tryMove(index, databases[index].formatPlacement(), "")
+		m.refusesUnrecorded = false
+		m.commit(databases, err)
 	case "ports":
 		m.recordMoves()
 		for _, i := range []int{index, rapid.IntRange(0, len(databases)-1).Draw(m.random, "second index")} {
@@ -159,6 +214,9 @@ func (m *operatorModel) takeStep() {
 		if m.addedCount++; step == "add" && len(databases) < 5 {
 			databases = append(databases, database{fmt.Sprint("t", m.addedCount), host, 100 + m.addedCount})
 		} else if len(databases) > 1 {
+			if m.getActive().HasUIDs() && !m.isDown[databases[index].host] {
+				m.retirementHosts[databases[index].token] = databases[index].host
+			}
 			databases = slices.Delete(databases, index, index+1)
 		}
 		m.commit(databases, m.declare(databases))
@@ -168,8 +226,16 @@ func (m *operatorModel) takeStep() {
 			m.renameCounts[host]++
 			m.commit(databases, m.declare(databases))
 		}
+	case "undeclared rename":
+		if m.usesRenamedFrom {
+			m.renameWithoutDeclaration(host)
+		}
+	case "lose identity":
+		if name, hasData := m.directories[fmt.Sprint(databases[index].token, " ", host)]; hasData && os.Remove(filepath.Join(m.getHostDirectory(host), name, "identity")) == nil {
+			m.stores[host], m.mayRefuse = nil, true
+		}
 	case "rollback":
-		version := rapid.IntRange(0, len(m.versions)-1).Draw(m.random, "version")
+		version := m.drawVersion()
 		m.renameCounts = m.intents[version].renameCounts
 		m.commit(m.intents[version].databases, m.tryChange(func(s *plan.Successor) { s.Restore(m.versions[version]) }))
 	case "replace":
@@ -183,7 +249,7 @@ func (m *operatorModel) takeStep() {
 		m.isDown[host], m.stores[host] = !m.isDown[host], nil
 		m.mayRefuse = m.mayRefuse || !m.versions[0].HasUIDs() // it may miss the rows that attribute its directories
 	case "recover":
-		if keptCount := rapid.IntRange(1, len(m.versions)).Draw(m.random, "kept versions"); m.versions[keptCount-1].HasUIDs() && m.generation.Epoch() < region.MaxEpoch {
+		if keptCount := m.drawVersion() + 1; m.versions[keptCount-1].HasUIDs() && m.generation.Epoch() < region.MaxEpoch {
 			m.loseVersions(keptCount)
 			m.intents, m.mayRefuse, m.storePlans = m.intents[:keptCount], true, [hostCount]*plan.Plan{}
 			m.renameCounts = m.intents[keptCount-1].renameCounts
@@ -202,7 +268,7 @@ func TestEveryInstanceFindsItsOwnData(t *testing.T) {
 		h := &planHistory{t: random, root: t.TempDir(), reclaimsRows: true, isLegacy: rapid.Bool().Draw(random, "legacy"), usesRenamedFrom: rapid.Bool().Draw(random, "renamed_from")}
 		m := &operatorModel{
 			planHistory: h, random: random, usesIDs: !h.isLegacy && rapid.Bool().Draw(random, "ids"),
-			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{},
+			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{}, retirementHosts: map[string]int{},
 		}
 		databases := []database{{"a", 0, 1}, {"b", 1, 1}, {"c", 1, 2}}
 		m.commit(databases, m.declare(databases))

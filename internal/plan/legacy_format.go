@@ -168,7 +168,7 @@ type unlabeledDirectory struct {
 	isOrigin bool
 }
 
-// assignLegacyDirectories follows markSupersededRows.
+// assignLegacyDirectories follows markRemovedRows.
 func (s *Successor) assignLegacyDirectories() error {
 	active, p := s.active, s.next
 	if s.restoreError != nil {
@@ -237,12 +237,13 @@ func (s *Successor) assignLegacyOwner(id region.InstanceID) error {
 }
 
 // mayLackDirectoryRecords reports whether the machine of row may have data of its service that no row of that machine accounts for.
+// A removed machine may be that host under another name and address.
 func (s *Successor) mayLackDirectoryRecords(row Instance) bool {
 	active := s.active
 	return int(row.Service) < len(active.Services) && (active.Services[row.Service].ReclaimedCount > 0 ||
 		slices.ContainsFunc(active.listRemovedInstances(row.Service), func(id region.InstanceID) bool {
 			machine := active.Instances[id].Machine
-			return machine == row.Machine && active.identities.isUnattributed[id] || machine != row.Machine && s.next.IsSameHost(machine, row.Machine)
+			return machine == row.Machine && active.identities.isUnattributed[id] || machine != row.Machine && (s.next.Machines[machine].IsRemoved || s.next.IsSameHost(machine, row.Machine))
 		}))
 }
 

@@ -1,13 +1,14 @@
 package plan_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func newLegacyHistory(t *testing.T, manifests ...string) *planHistory {
@@ -172,13 +173,15 @@ func TestRollbackAcrossARowThatTheThirdReleaseReusedKeepsTheUID(t *testing.T) {
 	h.expectDirectories("m2-5-0 m0-5-0")
 }
 
-func TestKnownRollbackAcrossExpiredVersionsWithoutUIDsGivesAnotherUID(t *testing.T) {
+func TestReturnAfterARollbackAcrossExpiredVersionsWithoutUIDsNeedsADecision(t *testing.T) {
 	h := newHistoryWithReusedOrigin(t)
 	h.expiredCount = 2
 	h.restoreVersion(0)
 	h.expectDirectories("m1-5-0 m0-5-0")
 	h.moveInstance(0, "m2:5")
-	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+	h.expectDirectories("refused m0-5-0")
+	h.chooseDirectory(0, "db-5-0")
+	h.expectDirectories("m2-5-0 m0-5-0")
 }
 
 func TestRollbackIsRefusedIfItsDirectoryHasAnotherUID(t *testing.T) {
@@ -275,9 +278,15 @@ func TestRollbackIsRefusedIfARowHasPassedToAnotherDirectory(t *testing.T) {
 	}
 }
 
-func TestKnownUndeclaredRenameWithoutUIDsStartsEmpty(t *testing.T) {
+func TestUndeclaredRenameWithoutUIDsNeedsADecision(t *testing.T) {
 	h := newLegacyHistory(t, "m1:5 m2:5")
 	h.usesRenamedFrom, h.omitsRenamedFrom, h.renameCounts = true, true, [hostCount]int{1: 1}
 	h.applyManifests("m1:6 m2:5")
-	testsupport.ExpectKnownIssue(t, h.launches[0].refusal == nil && h.launches[0].name != "db-5-0", "db/0 starts in an empty directory beside its data")
+	h.expectDirectories("refused m2-5-0")
+	h.requireSuccess(os.MkdirAll(filepath.Join(h.getHostDirectory(1), "db-6-0", "data"), 0o700)) // as a probe leaves it
+	h.isLegacy = false
+	h.applyManifests("m1:6 m2:5")
+	h.expectDirectories("refused m2-5-0")
+	h.chooseDirectory(0, "db-5-0")
+	h.expectDirectories("m1-5-0 m2-5-0")
 }

@@ -51,10 +51,6 @@ type serviceMatcher struct {
 
 func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves bool) {
 	origins, renames := s.active.indexMoveOrigins(), s.findRenames()
-	isRenameTarget := map[region.MachineID]bool{}
-	for _, machine := range renames {
-		isRenameTarget[machine] = true
-	}
 	membersByService, ambiguitiesByService := make([][]member, len(ids.services)), make([][]Ambiguity, len(ids.services))
 	matchService := func(i int, service region.ServiceID) {
 		entries, rows := declared.Services[i].Instances, s.active.listDeclaredRows(service)
@@ -93,7 +89,6 @@ func (s *Successor) matchInstances(declared *Plan, ids idMapping, keepsMoves boo
 			m.matchOnlyInstance(rows[0])
 		}
 		m.keepMoves()
-		m.markUndecided(isRenameTarget)
 		membersByService[i], ambiguitiesByService[i] = m.members, m.ambiguities
 	}
 	var matchers sync.WaitGroup
@@ -435,25 +430,6 @@ func (m *serviceMatcher) keepMoves() {
 			entry.placement = destination
 		case m.isMatchedByID[entry.index] && m.service.MayHaveData() && m.locate(origin).Machine == entry.placement.Machine && destination.Machine != entry.placement.Machine:
 			m.ambiguities = append(m.ambiguities, Ambiguity{[]region.InstanceID{row}, []manifest.Instance{entry.placement}, true})
-		}
-	}
-}
-
-// markUndecided finds the new instances on added machines, if the service loses an instance together with its machine. Only the
-// directories show whether that is one host under another name and address. A port change keeps the mark.
-func (m *serviceMatcher) markUndecided(isRenameTarget map[region.MachineID]bool) {
-	if !m.service.MayHaveData() {
-		return
-	}
-	losesMachine := slices.ContainsFunc(m.rows, func(row region.InstanceID) bool {
-		return m.active.IsDeclared(row) && m.next.Machines[m.locate(row).Machine].IsRemoved && !m.isTaken[row]
-	})
-	for i := range m.members {
-		entry := &m.members[i]
-		if machine := entry.placement.Machine; entry.source == noInstance {
-			entry.isUndecided = losesMachine && !isRenameTarget[machine] && !m.active.HasMachine(machine, m.next.Machines[machine].Name)
-		} else {
-			entry.isUndecided = m.active.GetDirectoryChoice(entry.source) == region.ChoiceUndecided && m.locate(entry.source).Machine == machine
 		}
 	}
 }

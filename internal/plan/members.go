@@ -22,8 +22,6 @@ type member struct {
 	// origin is the placement of the manifest. If it differs, the instance has been moved.
 	origin manifest.Instance
 	id     string
-	// isUndecided gives an added row region.ChoiceUndecided.
-	isUndecided bool
 }
 
 // findRow returns the row that the instance of source has or had at a placement, or noInstance.
@@ -59,9 +57,6 @@ func (s *Successor) assignRows(members []member) {
 		}
 		if *row == noInstance {
 			*row = allocator.allocateRow(m.service, m.placement, uid)
-			if m.isUndecided {
-				p.identities.choices[*row] = region.ChoiceUndecided
-			}
 		}
 		if m.origin != m.placement {
 			if origins[i] == noInstance {

@@ -33,8 +33,7 @@ func (s *Successor) MoveAll(placements []Placement) {
 		if !wasMoved {
 			origin = placement.ID
 		}
-		isUndecided := active.GetDirectoryChoice(placement.ID) == region.ChoiceUndecided && placement.Machine == row.Machine
-		members[i] = member{row.Service, row.Index, placement.ID, nil, placement.Instance, active.GetPlacement(origin), active.GetManifestID(placement.ID), isUndecided}
+		members[i] = member{row.Service, row.Index, placement.ID, nil, placement.Instance, active.GetPlacement(origin), active.GetManifestID(placement.ID)}
 		if service := &p.Services[row.Service]; !isCloned[row.Service] {
 			service.Instances = slices.Clone(service.Instances)
 		}
@@ -47,7 +46,7 @@ func (s *Successor) MoveAll(placements []Placement) {
 // ChooseDirectory records a decision about the data of the instance that has the index of id in the next plan. It follows any Move.
 func (s *Successor) ChooseDirectory(id region.InstanceID, choice region.DirectoryChoice) {
 	if row := s.active.Instances[id]; choice != "" {
-		s.next.identities.choices[s.next.Services[row.Service].Instances[row.Index]] = choice
+		s.next.identities.choices[s.next.Services[row.Service].Instances[row.Index]] = region.DirectoryDecision{Choice: choice, Generation: s.next.BaseGeneration}
 	}
 }
 
@@ -63,6 +62,29 @@ func ListRelocations(active, next *Plan) (relocations []Move) {
 		}
 	}
 	return relocations
+}
+
+// ListIndirectRelocations returns the relocations that ListRelocations misses because the two plans declare the instance with
+// different ports, as in a rollback across a port change and a move. The rule of a move applies to them too.
+// It omits a service with one instance in next, which waits for all of its removed rows.
+func ListIndirectRelocations(active, next *Plan) []Move {
+	if len(active.Moves)+len(next.Moves) == 0 {
+		return nil
+	}
+	isPaired := map[region.InstanceID]bool{}
+	for _, move := range slices.Concat(ListRelocations(active, next), ListDirectoryTransfers(active, next)) {
+		isPaired[move.Origin], isPaired[move.Destination] = true, true
+	}
+	if !next.HasUIDs() {
+		return listLegacyIndirectRelocations(active, next, isPaired)
+	}
+	activeOrigins, nextOrigins := active.indexMoveOrigins(), next.indexMoveOrigins()
+	return slices.DeleteFunc(ListContinuations(active, next), func(move Move) bool {
+		_, wasMoved := activeOrigins[move.Origin]
+		_, isMoved := nextOrigins[move.Destination]
+		service := next.GetService(move.Destination)
+		return isPaired[move.Origin] || !wasMoved && !isMoved || !service.MayHaveData() || len(service.Instances) == 1
+	})
 }
 
 // buildLocator returns a function that gives the destination of an origin, or else the origin.

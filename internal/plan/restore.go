@@ -1,11 +1,9 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
 )
@@ -34,10 +32,7 @@ func (s *Successor) Restore(earlier *Plan) []region.ServiceID {
 				}
 			}
 			restored[index] = m
-			if !earlier.HasUIDs() && earlier.Services[i].MayHaveData() && s.active.hasPassedRow(earlier, id) {
-				s.restoreError = fmt.Errorf("%s had the data directory %s in that version, but an earlier release has since given its placement %s; "+
-					"use lumen apply and lumen move instead", earlier.FormatInstance(id), earlier.FormatDirectoryName(id), s.active.FormatDirectoryName(id))
-			}
+			s.checkRestoredDirectory(earlier, id)
 		}
 		s.findRestoredSources(earlier, rows, restored, traceUIDs)
 		s.next.Services[service].Instances = make([]region.InstanceID, len(rows))
@@ -84,51 +79,18 @@ func (s *Successor) findRestoredSources(earlier *Plan, rows []region.InstanceID,
 	}
 	var unplaced []int
 	for _, i := range unknown {
-		m, id := &members[i], rows[i]
+		m := &members[i]
 		candidates := active.listDuplicates(Instance{Service: m.service, Machine: m.placement.Machine, Port: m.placement.Port})
 		if hasData {
-			candidates = active.listDirectoryRows(m.placement.Machine, earlier.FormatDirectoryName(id))
+			candidates = active.listDirectoryRows(m.placement.Machine, earlier.FormatDirectoryName(rows[i]))
 		}
 		if index := slices.IndexFunc(candidates, func(row region.InstanceID) bool { return !isTaken[active.GetUID(row)] }); index >= 0 {
 			m.source, isTaken[active.GetUID(candidates[index])] = candidates[index], true
 		} else if hasData {
-			s.unlabeledDirectories = append(s.unlabeledDirectories, unlabeledDirectory{m.service, m.index, earlier.FormatDirectoryName(id), false})
 			unplaced, isTaken[*m.restoredUID] = append(unplaced, i), true
 		}
 	}
-	// An earlier release has reused these rows. A second UID would separate the instance from its directories on other machines.
 	for _, i := range unplaced {
-		m, uid := &members[i], *members[i].restoredUID
-		if declared := active.listDeclaredRows(m.service); traceUIDs() != nil {
-			uid = traceUIDs()[rows[i]]
-		} else if len(rows) == 1 && len(declared) == 1 {
-			uid = active.GetUID(declared[0])
-		}
-		if isTaken[uid] {
-			continue
-		}
-		m.restoredUID, isTaken[uid] = new(uid), true
-		if source, isKnown := rowsByUID[uid]; isKnown {
-			m.source = source
-		}
+		s.restoreReusedRow(earlier, rows[i], &members[i], traceUIDs(), rowsByUID, isTaken)
 	}
-}
-
-// listRestoredUIDs returns the UID of each of rows. In a plan without UIDs, that is the one which the row's instance got later.
-func (s *Successor) listRestoredUIDs(earlier *Plan, rows []region.InstanceID, members []member) []region.InstanceUID {
-	uids := column.Map(rows, earlier.GetUID)
-	if earlier.HasUIDs() || len(rows) == 0 || s.active.identities.aliases[members[0].service] == nil {
-		return uids
-	}
-	aliases, isTaken := s.active.identities.aliases[members[0].service], map[region.InstanceIndex]bool{}
-	for _, uid := range uids {
-		_, isAlias := aliases[uid.Ordinal]
-		isTaken[uid.Ordinal] = !isAlias
-	}
-	for i, uid := range uids { // two rows that have had one directory in turn have one alias
-		if ordinal, isAlias := aliases[uid.Ordinal]; isAlias && !isTaken[ordinal] {
-			uids[i].Ordinal, isTaken[ordinal] = ordinal, true
-		}
-	}
-	return uids
 }

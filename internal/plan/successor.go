@@ -129,7 +129,7 @@ func (s *Successor) Build() (*Plan, error) {
 	if err := p.checkUIDsUnique(); err != nil {
 		return nil, err
 	}
-	s.markSupersededRows()
+	s.markRemovedRows()
 	s.carryDirectoryOwners()
 	if err := s.assignLegacyDirectories(); err != nil {
 		return nil, err

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
 )
 
@@ -18,7 +16,7 @@ type Request struct {
 	ReplacementNumber int
 	Port              uint16
 	ID                string
-	Choice            region.DirectoryChoice
+	region.DirectoryDecision
 	// DefaultName is the directory that an earlier release used. With OwnsUnlabeled, it is the instance's unless it has an identity.
 	DefaultName   string
 	OwnsUnlabeled bool
@@ -27,6 +25,7 @@ type Request struct {
 	// IsLabeled is false for a gated instance, whose data is elsewhere, and under a plan without UIDs. No identity is then written.
 	IsLabeled        bool
 	IsRemoved        bool
+	IsRetired        bool // an operator has ended the instance, so its data is not that of a later one
 	IsFirstPlacement bool // the UID was issued for this row
 	MayHaveData      bool
 }
@@ -34,7 +33,8 @@ type Request struct {
 // UIDRecords tells what the plan knows of the UIDs of a service.
 type UIDRecords interface {
 	HasIssuedUID(service string, uid region.InstanceUID) bool
-	DeclaresUID(service string, uid region.InstanceUID) bool
+	// FindMachine returns the name of the machine on which uid is declared, or "".
+	FindMachine(service string, uid region.InstanceUID) string
 }
 
 // directory is the result of a scan.
@@ -66,6 +66,10 @@ type assignment struct {
 	// isOwned says that the directory already has the instance's UID, or that the plan attributes it to the instance.
 	isOwned bool
 	isNew   bool
+	// isEmpty says that the instance has not had the directory under its UID, and that it has no data.
+	isEmpty bool
+	// decision is that of the request, unless a launch has applied it.
+	decision region.DirectoryDecision
 	// formerPort is that of the last launch in the directory.
 	formerPort uint16
 	// otherNames are the directories that have the UID too, and must lose it.
@@ -75,8 +79,7 @@ type assignment struct {
 
 // assigner decides for the instances of one service. It does no I/O other than through hasData.
 type assigner struct {
-	cluster     string
-	records     UIDRecords
+	*Config
 	hasData     func(name string) bool
 	directories []*directory
 	rows        []Request
@@ -87,8 +90,8 @@ type assigner struct {
 }
 
 // assignDirectories takes the requests of one service, and its directories in the order of their numbers.
-func assignDirectories(cluster string, records UIDRecords, requests []Request, directories []*directory, hasData func(name string) bool) map[region.InstanceID]*assignment {
-	a := assigner{cluster: cluster, records: records, hasData: hasData, directories: directories, assignments: map[instanceKey]*assignment{}, users: map[string]*Request{}}
+func assignDirectories(config *Config, requests []Request, directories []*directory, hasData func(name string) bool) map[region.InstanceID]*assignment {
+	a := assigner{Config: config, hasData: hasData, directories: directories, assignments: map[instanceKey]*assignment{}, users: map[string]*Request{}}
 	requests = slices.Clone(requests)
 	slices.SortFunc(requests, compareRequests)
 	a.rows = requests
@@ -110,7 +113,7 @@ func assignDirectories(cluster string, records UIDRecords, requests []Request, d
 	}
 	for _, r := range a.requests {
 		if assigned := a.assignments[r.getKey()]; assigned.refusal == nil {
-			assigned.refusal = a.checkUnknownData(r, assigned)
+			assigned.refusal = a.checkOtherData(r, assigned)
 		}
 	}
 	for _, r := range requests {
@@ -154,7 +157,7 @@ func (a *assigner) findDirectory(isSuitable func(*directory) bool) *directory {
 
 // getKey returns false for a directory without an identity of this cluster.
 func (a *assigner) getKey(d *directory) (key instanceKey, isLabeled bool) {
-	if d.identity == nil || d.identity.Cluster != a.cluster {
+	if d.identity == nil || d.identity.Cluster != a.Cluster {
 		return key, false
 	}
 	return instanceKey{d.identity.UID, d.identity.ReplacementNumber}, true
@@ -167,8 +170,8 @@ func (a *assigner) hasKey(d *directory, r *Request) bool {
 
 // assign gives d to the instance of r.
 func (a *assigner) assign(r *Request, d *directory) *assignment {
-	assigned := &assignment{name: d.name, isOwned: a.hasKey(d, r), formerPort: d.port, identity: Identity{
-		Cluster: a.cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Port: r.Port, ID: r.ID, PortRank: a.computePortRank(r, d),
+	assigned := &assignment{name: d.name, isOwned: a.hasKey(d, r), formerPort: d.port, decision: r.DirectoryDecision, identity: Identity{
+		Cluster: a.Cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Machine: a.MachineName, Port: r.Port, ID: r.ID, IsRetired: r.IsRetired,
 	}}
 	if key, isLabeled := a.getKey(d); isLabeled {
 		former := slices.DeleteFunc(append(slices.Clone(d.identity.FormerUIDs), key.uid), func(uid region.InstanceUID) bool { return uid == r.UID })
@@ -176,23 +179,6 @@ func (a *assigner) assign(r *Request, d *directory) *assignment {
 	}
 	a.assignments[r.getKey()], a.users[d.name] = assigned, r
 	return assigned
-}
-
-// computePortRank returns the PortRank of d at a launch of r. It stays the same at the next one.
-func (a *assigner) computePortRank(r *Request, d *directory) (rank int) {
-	if r.Port == 0 || r.ReplacementNumber != 0 {
-		return 0
-	}
-	for _, other := range a.directories {
-		switch {
-		case other.identity == nil || other.port != r.Port || other.isReplacement:
-		case other == d:
-			rank = max(rank, d.identity.PortRank)
-		case !slices.ContainsFunc(a.requests, func(user *Request) bool { return !user.IsRemoved && a.hasKey(other, user) }):
-			rank = max(rank, other.identity.PortRank+1)
-		}
-	}
-	return rank
 }
 
 // assignByName is for a request without IsLabeled. A plan without UIDs meets identities only after lumen recover has lost later ones.
@@ -275,7 +261,7 @@ func (a *assigner) takeBack(r *Request) {
 		if !isLabeled || !slices.Contains(d.identity.FormerUIDs, r.UID) {
 			continue
 		}
-		if user := a.users[d.name]; (user == nil || user.IsRemoved) && !a.records.DeclaresUID(r.Service, key.uid) {
+		if user := a.users[d.name]; (user == nil || user.IsRemoved) && a.Records.FindMachine(r.Service, key.uid) == "" {
 			a.assign(r, d)
 			return
 		}
@@ -285,7 +271,7 @@ func (a *assigner) takeBack(r *Request) {
 // isForgotten reports whether the plan has no use for an unassigned directory.
 func (a *assigner) isForgotten(d *directory, service string) bool {
 	key, isLabeled := a.getKey(d)
-	return !d.isReplacement && (!isLabeled || !a.records.DeclaresUID(service, key.uid))
+	return !d.isReplacement && (!isLabeled || a.Records.FindMachine(service, key.uid) == "")
 }
 
 // mayTakeOver reports whether r may be an instance that the plan had forgotten before a manifest declared it again.
@@ -293,34 +279,36 @@ func mayTakeOver(r *Request) bool {
 	return !r.IsRemoved && r.ReplacementNumber == 0 && r.Choice != region.ChoiceNewData && (r.IsFirstPlacement || !r.MayHaveData)
 }
 
-// takeOver gives r the forgotten directory with the highest PortRank among those that satisfy isSuitable.
-func (a *assigner) takeOver(r *Request, isSuitable func(*directory) bool) {
-	var best *directory
-	for _, d := range a.directories {
+// listForgotten returns the directories that r may take over and that satisfy isSuitable.
+func (a *assigner) listForgotten(r *Request, isSuitable func(*directory) bool) []*directory {
+	if !mayTakeOver(r) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(a.directories), func(d *directory) bool {
 		// The plan may retain an earlier placement of a removed instance, and lack that of its last launch.
 		user := a.users[d.name]
 		isFree := user == nil || user.IsRemoved && a.hasKey(d, user) &&
 			!slices.ContainsFunc(a.rows, func(row Request) bool { return row.getKey() == user.getKey() && row.Port == d.port })
-		if isFree && d.readError == nil && isSuitable(d) && a.isForgotten(d, r.Service) && (best == nil || d.getPortRank() > best.getPortRank()) {
-			best = d
-		}
-	}
-	if best != nil {
-		a.assign(r, best)
-	}
+		return !isFree || d.readError != nil || !isSuitable(d) || !a.isForgotten(d, r.Service)
+	})
 }
 
-func (d *directory) getPortRank() int {
-	if d.identity == nil {
-		return 0
+// takeOver gives r the first of candidates, unless more of them have data than there are instances to take them.
+func (a *assigner) takeOver(r *Request, candidates []*directory, takerCount int) {
+	used := candidates
+	if len(candidates) > takerCount && r.MayHaveData {
+		used = slices.DeleteFunc(slices.Clone(candidates), func(d *directory) bool { return !a.hasData(d.name) })
 	}
-	return d.identity.PortRank
+	if len(used) > takerCount && r.MayHaveData {
+		a.assignNew(r)
+		a.assignments[r.getKey()].refusal = refuseEmptyDirectory(used)
+	} else if len(candidates) > 0 {
+		a.assign(r, slices.Concat(used, candidates)[0])
+	}
 }
 
 func (a *assigner) takeOverByID(r *Request) {
-	a.takeOver(r, func(d *directory) bool {
-		return mayTakeOver(r) && r.ID != "" && d.identity != nil && d.identity.ID == r.ID
-	})
+	a.takeOver(r, a.listForgotten(r, func(d *directory) bool { return r.ID != "" && d.identity != nil && d.identity.ID == r.ID }), 1)
 }
 
 func (a *assigner) takeOverByPort(r *Request) {
@@ -333,14 +321,18 @@ func (a *assigner) takeOverByPort(r *Request) {
 		return other != r && a.assignments[other.getKey()] == nil && other.MayHaveData && !other.IsRemoved && other.ReplacementNumber == 0 &&
 			!other.IsFirstPlacement && other.Choice != region.ChoiceNewData && other.Choice != region.ChoiceChecked
 	})
-	a.takeOver(r, func(d *directory) bool {
-		if !mayTakeOver(r) || d.port != r.Port {
+	candidates := a.listForgotten(r, func(d *directory) bool {
+		if d.port != r.Port {
 			return false
 		} else if d.identity == nil {
 			return !hasRival || !a.hasData(d.name)
 		}
 		return !d.identity.IsSuperseded && (r.ID == "" || d.identity.ID == "")
 	})
+	duplicates := slices.DeleteFunc(slices.Clone(a.requests), func(other *Request) bool {
+		return other.Port != r.Port || !mayTakeOver(other) || a.assignments[other.getKey()] != nil
+	})
+	a.takeOver(r, candidates, len(duplicates))
 }
 
 // assignNew also takes an empty directory without an identity, as a crash or a probe leaves it.
@@ -359,39 +351,4 @@ func (a *assigner) assignNew(r *Request) {
 		name = fmt.Sprint(prefix, "-", number)
 	}
 	a.assign(r, &directory{name: name}).isNew = true
-}
-
-// checkUnknownData fails if a directory that no instance has may hold newer data of r than the assigned one.
-func (a *assigner) checkUnknownData(r *Request, assigned *assignment) error {
-	for _, d := range a.directories {
-		if d.readError != nil && !assigned.isOwned {
-			return d.readError
-		}
-	}
-	hasOtherPort := assigned.isOwned && assigned.formerPort != r.Port
-	if !r.MayHaveData || r.ReplacementNumber != 0 || r.IsRemoved || r.isCheckWaived(assigned.name) || !assigned.isNew && !hasOtherPort {
-		return nil
-	}
-	unknown := slices.DeleteFunc(slices.Clone(a.directories), func(d *directory) bool {
-		key, isLabeled := a.getKey(d)
-		user := a.users[d.name]
-		isUnknown := user == nil && a.isForgotten(d, r.Service) && (!isLabeled || !a.records.HasIssuedUID(r.Service, key.uid)) && (assigned.isNew || d.port == r.Port)
-		wasTakenOver := assigned.isNew && isLabeled && (slices.Contains(d.identity.FormerUIDs, r.UID) || r.HasRecordedName && d.name == r.DefaultName)
-		mayBeChosen := assigned.isNew && r.Choice != "" && !d.isReplacement && (user == nil || user.IsRemoved) // the chosen name is absent
-		return !isUnknown && !wasTakenOver && !mayBeChosen || !a.hasData(d.name)
-	})
-	switch {
-	case len(unknown) == 0:
-		return nil
-	case assigned.isNew:
-		return fmt.Errorf("it has no data directory here, and the data in %s may be its own; "+
-			"run lumen move for it and this machine with --directory NAME, or with --new-data", formatNames(unknown))
-	default:
-		return fmt.Errorf("its data directory %s has last had port %d, and the plan does not know the instance that had port %d in %s; "+
-			"run lumen move for it and this machine with --directory NAME", assigned.name, assigned.formerPort, r.Port, formatNames(unknown))
-	}
-}
-
-func formatNames(directories []*directory) string {
-	return strings.Join(column.Map(directories, func(d *directory) string { return d.name }), ", ")
 }

@@ -1,7 +1,8 @@
 // Package instancedir gives each instance of a machine the data directory that has its UID.
 //
 // Invariant: a process is launched only in a directory whose identity file has its UID, and that file is durable before the directory
-// can hold data. No instance gets an empty directory beside data that may be its own. No directory is renamed or deleted.
+// can hold data. An instance with data gets no empty directory beside data of its service that no declared UID owns, unless a stored
+// decision says that this is not its own. No directory is renamed or deleted.
 package instancedir
 
 import (
@@ -33,13 +34,14 @@ type Identity struct {
 	Service           string             `json:"service"` // in lower case
 	UID               region.InstanceUID `json:"uid"`
 	ReplacementNumber int                `json:"replacement_number,omitempty"`
-	// Port and ID are those of the last launch. They matter only once the plan has forgotten the UID.
-	Port uint16 `json:"port"`
-	ID   string `json:"id,omitempty"`
+	// Machine, Port and ID are those of the last launch. They matter only to an instance with another UID.
+	Machine string `json:"machine"`
+	Port    uint16 `json:"port"`
+	ID      string `json:"id,omitempty"`
 	// IsSuperseded says that another directory has been created for Port since that launch.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
-	// PortRank exceeds that of each directory whose instance had left Port before that launch.
-	PortRank int `json:"port_rank,omitempty"`
+	// IsRetired is Request.IsRetired, and outlasts the row.
+	IsRetired bool `json:"is_retired,omitempty"`
 	// FormerUIDs have had the directory before, newest last.
 	FormerUIDs []region.InstanceUID `json:"former_uids,omitempty"`
 }

@@ -49,10 +49,11 @@ type serviceDirectories struct {
 
 // Config describes a Store.
 type Config struct {
-	Path    string // the parent of the directories
-	Cluster string // the fingerprint
-	Records UIDRecords
-	Logger  *slog.Logger
+	Path        string // the parent of the directories
+	Cluster     string // the fingerprint
+	MachineName string
+	Records     UIDRecords
+	Logger      *slog.Logger
 	// SkipsSync is for directories that need not survive a power cut.
 	SkipsSync bool
 }
@@ -87,7 +88,7 @@ func (s *Store) SetRequests(requests []Request) (awaitScans func()) {
 			continue
 		}
 		service.requests, service.isScanned = requests, false
-		service.assignments = assignDirectories(s.config.Cluster, s.config.Records, requests, service.directories, func(string) bool { return true })
+		service.assignments = assignDirectories(&s.config, requests, service.directories, func(string) bool { return true })
 		scans.Add(1)
 		s.updates.Go(func() { s.prepareDirectories(service, scans.Done) })
 	}
@@ -159,9 +160,13 @@ func (s *Store) Claim(id region.InstanceID, name string) error {
 		s.config.Logger.Warn("cannot update the identity of a data directory", "directory", name, "error", err)
 		return nil
 	}
-	if err == nil {
-		_, err = s.scanDirectories(service)
+	if err != nil {
+		return err
 	}
+	if assigned.decision.Choice != "" {
+		s.endDecision(assigned)
+	}
+	_, err = s.scanDirectories(service)
 	return err
 }
 
@@ -171,7 +176,7 @@ func (s *Store) isPrepared(assigned *assignment) bool {
 	if assigned.identity.Service == "" { // the request lacks IsLabeled
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	if !bytes.Equal(encoded, assigned.identity.encode()) || len(assigned.otherNames) > 0 {
+	if !bytes.Equal(encoded, assigned.identity.encode()) || len(assigned.otherNames) > 0 || assigned.decision.Choice != "" {
 		return false
 	}
 	_, err = os.Lstat(filepath.Join(s.config.Path, assigned.name, DataDirectory))
@@ -192,15 +197,11 @@ func (s *Store) prepareDirectories(service *serviceDirectories, noteScan func())
 	isWritten := map[string]bool{}
 	for _, r := range update.requests {
 		assigned := update.assignments[r.Instance]
-		isUnlabeled := assigned.isOwned && update.findDirectory(assigned.name).identity == nil
-		isMissing := assigned.isNew && assigned.refusal == nil && !r.IsRemoved && r.ReplacementNumber == 0
-		if isWritten[assigned.name] || !isUnlabeled && !isMissing {
+		identity, isDue := update.findEarlyIdentity(r, assigned)
+		if isWritten[assigned.name] || !isDue {
 			continue
 		}
-		identity := assigned.identity
-		if isWritten[assigned.name] = true; isUnlabeled {
-			identity.Port = assigned.formerPort
-		}
+		isWritten[assigned.name] = true
 		writes.Go(func() {
 			if err := update.writeAssignment(assigned, identity); err != nil {
 				s.config.Logger.Warn("cannot write the identity of a data directory", "directory", assigned.name, "error", err)
@@ -219,7 +220,7 @@ func (s *Store) scanDirectories(service *serviceDirectories) (*update, error) {
 		s.mutex.Lock()
 		u := &update{Store: s, requests: service.requests, directories: directories}
 		s.mutex.Unlock()
-		u.assignments = assignDirectories(s.config.Cluster, s.config.Records, u.requests, directories, s.hasData)
+		u.assignments = assignDirectories(&s.config, s.dropAppliedDecisions(u.requests), directories, s.hasData)
 		s.mutex.Lock()
 		isCurrent := slices.Equal(service.requests, u.requests)
 		if isCurrent {

@@ -19,8 +19,8 @@ import (
 // issuedUIDs is a plan that has issued every UID, and declares none on other machines.
 type issuedUIDs struct{}
 
-func (issuedUIDs) HasIssuedUID(string, region.InstanceUID) bool { return true }
-func (issuedUIDs) DeclaresUID(string, region.InstanceUID) bool  { return false }
+func (issuedUIDs) HasIssuedUID(string, region.InstanceUID) bool  { return true }
+func (issuedUIDs) FindMachine(string, region.InstanceUID) string { return "" }
 
 func newRequest(service string, id region.InstanceID) Request {
 	return Request{

@@ -46,6 +46,21 @@ func (u *update) findDirectory(name string) *directory {
 	return u.directories[slices.IndexFunc(u.directories, func(d *directory) bool { return d.name == name })]
 }
 
+// findEarlyIdentity returns what the directory of r must get without a launch: its first identity, or a change of IsRetired.
+func (u *update) findEarlyIdentity(r Request, assigned *assignment) (identity Identity, isDue bool) {
+	identity = assigned.identity
+	if !assigned.isOwned {
+		return identity, assigned.isNew && assigned.refusal == nil && !r.IsRemoved && r.ReplacementNumber == 0
+	}
+	if stored := u.findDirectory(assigned.name).identity; stored != nil {
+		identity = *stored
+		identity.IsRetired = r.IsRetired
+		return identity, stored.IsRetired != r.IsRetired && len(assigned.otherNames) == 0
+	}
+	identity.Port = assigned.formerPort
+	return identity, assigned.refusal == nil || !assigned.isEmpty
+}
+
 // writeAssignment is safe to interrupt at any point: the next scan then gives the instance the same directory.
 func (u *update) writeAssignment(assigned *assignment, identity Identity) error {
 	path := filepath.Join(u.config.Path, assigned.name)

@@ -15,7 +15,7 @@ import (
 type knownUIDs struct{}
 
 func (knownUIDs) HasIssuedUID(_ string, uid region.InstanceUID) bool { return uid.Series == 0 }
-func (knownUIDs) DeclaresUID(string, region.InstanceUID) bool        { return false }
+func (knownUIDs) FindMachine(string, region.InstanceUID) string      { return "" }
 
 func newLabeledSpec(script string, uid region.InstanceUID, port uint16) Spec {
 	spec := newShellSpec(script)

@@ -88,6 +88,7 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 		adoptedSpecs:    map[region.Grant]Spec{},
 	}
 	config.DataDirectories.Path, config.DataDirectories.Logger = s.getInstancesDirectory(), config.Logger
+	config.DataDirectories.MachineName = config.MachineName
 	s.directories = instancedir.NewStore(config.DataDirectories)
 	s.storeSpecs(config.Specs)() // a process without a record is found by its directory
 	s.holder = newHolderClient(s)

@@ -41,7 +41,10 @@ const (
 	ChoiceNewData DirectoryChoice = "new"
 	// ChoiceChecked is ChoiceNewData, except that the instance takes a directory without an identity that has its port.
 	ChoiceChecked DirectoryChoice = "checked"
-	// ChoiceUndecided is set by the plan, for a new instance whose machine may be a removed one under another name and address.
-	// As with a name that no directory has, the instance gets no empty directory beside unassigned data of its service.
-	ChoiceUndecided DirectoryChoice = "undecided"
 )
+
+// DirectoryDecision is a choice that applies to one launch. The zero value is none.
+type DirectoryDecision struct {
+	Choice     DirectoryChoice
+	Generation Generation // of the ledger when it was made, which tells a repeated choice from one that has been applied
+}

@@ -221,9 +221,9 @@ func (b *builder) compareInstances(next *plan.Plan) (list client.Differences) {
 				addDifference(&list, client.Changed, func() (string, string) {
 					return formatPlacement(next, id), fmt.Sprintf("id %s -> %s", cmp.Or(active.GetManifestID(id), "none"), cmp.Or(next.GetManifestID(id), "none"))
 				})
-			case wasDeclared && active.GetDirectoryChoice(id) != next.GetDirectoryChoice(id):
+			case wasDeclared && active.GetDirectoryDecision(id) != next.GetDirectoryDecision(id):
 				addDifference(&list, client.Changed, func() (string, string) {
-					return formatPlacement(next, id), fmt.Sprintf("data directory %s from its next start", next.GetDirectoryChoice(id))
+					return formatPlacement(next, id), fmt.Sprintf("data directory %s from its next start", next.GetDirectoryDecision(id).Choice)
 				})
 			case wasDeclared && active.Instances[id].Index != next.Instances[id].Index:
 				renumberedCount++

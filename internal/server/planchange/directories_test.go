@@ -118,13 +118,18 @@ func TestPlanGetsUIDsOnlyOnceAllHostsReadThem(t *testing.T) {
 func TestMoveWithoutUIDsNeedsACheckBesideUnrecordedDirectories(t *testing.T) {
 	for name, test := range map[string]struct {
 		reclaimedCount uint32
-		address        string
+		machines       string // in place of the name and address of m3
 		isRefused      bool
-	}{"all recorded": {0, "127.1.0.4", false}, "reused row": {1, "127.1.0.4", true}, "renamed machine": {0, "127.1.0.3", true}} {
+	}{
+		"all recorded":                   {0, "m3, address: 127.1.0.3, domain: site}\n  - {name: m4, address: 127.1.0.4", false},
+		"reused row":                     {1, "m3, address: 127.1.0.3, domain: site}\n  - {name: m4, address: 127.1.0.4", true},
+		"renamed machine":                {0, "m4, address: 127.1.0.3", true},
+		"renamed or replaced by another": {0, "m4, address: 127.1.0.4", true},
+	} {
 		l := newUpgradingLeader(t, new(false))
 		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m3, m2]")})
 		l.changePlan(client.PlanChange{Move: &client.Move{Instance: "job/0", Machine: "m1"}})
-		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]", "m3", "m4", "127.1.0.3", test.address)})
+		l.changePlan(client.PlanChange{Manifest: compileRegion(t, "port: 70, machines: [m1, m2]", "m3, address: 127.1.0.3", test.machines)})
 		l.Active.Plan.Services[2].ReclaimedCount = test.reclaimedCount // as after a reuse by an earlier release
 		for _, isChecked := range []bool{false, true} {
 			_, err := Prepare(l.Base, &client.PlanChange{Move: &client.Move{Instance: "job/1", Machine: "m4", DirectoriesChecked: isChecked}}, 1)
@@ -143,7 +148,7 @@ func TestDirectoryIsChosenWithoutAMove(t *testing.T) {
 	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Directory: "db-70-1", NewData: true}}, "exclude each other")
 	l.expectRefusal(client.PlanChange{Move: &client.Move{Instance: "m1", Directory: "db-70-1"}}, "only for the move of one instance")
 	next := l.changePlan(client.PlanChange{Move: &client.Move{Instance: "db/0", Machine: "m1", Directory: "db-70-1"}}).Next
-	if actual := next.GetDirectoryChoice(0); actual != "db-70-1" || len(next.Moves) > 0 {
+	if actual := next.GetDirectoryDecision(0).Choice; actual != "db-70-1" || len(next.Moves) > 0 {
 		t.Errorf("the choice is %q with the moves %v, expected db-70-1 and none", actual, next.Moves)
 	}
 }

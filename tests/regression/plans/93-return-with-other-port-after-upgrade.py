@@ -45,7 +45,8 @@ def check_return(cluster, begins_with_release):
     require_success(result)
     def is_refused():
         return "the data in db-5000-0 may be its own" in cluster.get_explanation("db/0")
-    if poll_until(lambda: list_endpoints(cluster, "db") == ["m1:5001"] or is_refused(), 30) and begins_with_release and is_refused():
+    outcome = poll_until(lambda: "listed" if list_endpoints(cluster, "db") == ["m1:5001"] else is_refused() and "refused", 30)
+    if outcome == "refused" and begins_with_release:
         run_change(cluster, "move", "db/0", "m1", "--directory", "db-5000-0")
     wait_for_endpoints(cluster, "db", ["m1:5001"])
     directory_name = get_latest_launch(cluster, "db", "m1")["directory_name"]

@@ -23,7 +23,8 @@ func New(compiled *plan.Plan, id region.InstanceID) instancedir.Request {
 		r.OwnsUnlabeled = true
 		return r
 	}
-	r.ID, r.Choice, r.IsFirstPlacement = compiled.GetManifestID(id), compiled.GetDirectoryChoice(id), compiled.IsFirstPlacement(id)
+	r.ID, r.DirectoryDecision = compiled.GetManifestID(id), compiled.GetDirectoryDecision(id)
+	r.IsFirstPlacement, r.IsRetired = compiled.IsFirstPlacement(id), compiled.IsRetired(id)
 	r.DefaultName, r.OwnsUnlabeled = compiled.GetLegacyDirectory(id), compiled.OwnsUnlabeledDirectory(id)
 	r.HasRecordedName = r.DefaultName != ""
 	return r
@@ -39,9 +40,13 @@ func (getPlan Records) HasIssuedUID(service string, uid region.InstanceUID) bool
 	return isKnown && compiled.HasIssuedUID(id, uid)
 }
 
-// DeclaresUID implements instancedir.UIDRecords.
-func (getPlan Records) DeclaresUID(service string, uid region.InstanceUID) bool {
+// FindMachine implements instancedir.UIDRecords.
+func (getPlan Records) FindMachine(service string, uid region.InstanceUID) string {
 	compiled := getPlan()
-	id, isKnown := compiled.FindServiceRow(service)
-	return isKnown && compiled.DeclaresUID(id, uid)
+	if serviceID, isKnown := compiled.FindServiceRow(service); isKnown {
+		if id, isDeclared := compiled.FindDeclaredUID(serviceID, uid); isDeclared {
+			return compiled.Machines[compiled.GetPlacement(id).Machine].Name
+		}
+	}
+	return ""
 }
