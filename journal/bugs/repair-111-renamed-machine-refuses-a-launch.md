@@ -5,4 +5,4 @@
 - **Cause:** Only the plan's rows said whose data a directory had, and a rename or a rollback lost that link.
 - **Fix:** [Stored UIDs](../instance-identity.md), in the plan and in each directory.
 - **Cost:** An ambiguous manifest needs an `id`, and copied data needs `--directory`.
-- **Test:** `TestRenamedMachineKeepsItsDirectoriesAndMoves`, `TestRollbackAcrossAMoveAndAPortChangeKeepsTheDirectories`; scripts repair/111, repair/121 and, for the upgrade, repair/120.
+- **Test:** `TestRenamedMachineKeepsItsDirectoriesAndMoves`, `TestRollbackAcrossAMoveAndAPortChangeKeepsTheDirectories`; scripts repair/111, repair/121 and, for the upgrade, repair/120. repair/123 kills the agent during the writes, and repair/124 has faults between a stop and the next start.

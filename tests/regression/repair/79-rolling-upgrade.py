@@ -2,6 +2,7 @@
 """UP3, UP2, IN2, CO1: the rolling upgrade from each release survives a failover and a power cut at every step.
 
 $LUMEN_RELEASE is the executable of c7effc4. The cases of fef1084 run if $LUMEN_SECOND_RELEASE names its executable.
+$LUMEN_THIRD_RELEASE is that of b72c9077. Without it the script builds one.
 A step restarts one node or agent with the present build. The operator keeps the release's `lumen`, as in docs/deployment.md.
 """
 from functools import partial
@@ -130,6 +131,7 @@ def check_upgrade(release, faults, cluster, is_upgraded=True):
 
 
 releases = {"first": os.environ["LUMEN_RELEASE"], "second": os.environ.get("LUMEN_SECOND_RELEASE")}
+releases["third"] = os.environ.get("LUMEN_THIRD_RELEASE") or build_third_release(SCRATCH)
 fault_lists = {"failover": [Upgrade.fail_over], "power-cut": [Upgrade.cut_power], "both": [Upgrade.cut_power, Upgrade.fail_over]}
 run_cases({
     f"{release_name}-release-{fault_name}": partial(check_upgrade, release, faults)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -58,6 +59,32 @@ func (s *simulation) countIdentityChanges(active, next *plan.Plan) {
 			s.result.Counts["UID on a renamed machine"]++
 		default:
 			s.result.Counts["UID on another machine"]++
+		}
+	}
+}
+
+// checkPlacementGrants requires that an entry grants no row while another of its UID has an open grant (P3), also one that is never launched.
+// It counts the faults that such a wait outlasts.
+func (s *simulation) checkPlacementGrants(previous, state *ledger.State) {
+	compiled := state.Plan()
+	for id := range region.InstanceID(len(previous.Plan().Instances)) {
+		record := state.GetInstance(id)
+		isGranted := record.Phase.IsOpen() && record.Generation > previous.GetInstance(id).Generation && record.Generation == state.Generation()
+		for _, other := range compiled.ListOtherPlacements(id) {
+			staysOpen := previous.Plan().HasSameInstance(compiled, other) && previous.GetInstance(other).Phase.IsOpen() && state.GetInstance(other).Phase.IsOpen()
+			if isGranted && staysOpen {
+				s.reportFailure("%s is granted at index %d beside the open grant of %s, which has its UID", compiled.FormatInstance(id), state.Index(), compiled.FormatInstance(other))
+			}
+		}
+		if !previous.GetInstance(id).AwaitsPredecessor() {
+			continue
+		}
+		if state.Term() != previous.Term() {
+			s.result.Counts["new term during a wait for a predecessor"]++
+		}
+		predecessor, exists := previous.FindPredecessor(previous.Plan(), id)
+		if machine := previous.Plan().Instances[predecessor].Machine; exists && state.GetMachine(machine).BootID != previous.GetMachine(machine).BootID {
+			s.result.Counts["reboot that ends a wait for a predecessor"]++
 		}
 	}
 }

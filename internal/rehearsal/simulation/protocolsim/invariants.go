@@ -71,6 +71,7 @@ func (s *simulation) checkLedger(n *node) {
 		entry := appliedEntry{actual.Index(), s.now, snapshot, requireValue(ledger.RestoreState(s.plan, snapshot))}
 		if position > 0 {
 			s.checkStopOrder(s.invariants.entries[position-1].state, entry.state)
+			s.checkPlacementGrants(s.invariants.entries[position-1].state, entry.state)
 			s.checkGrantedPreparations(s.invariants.entries[position-1].state, entry.state)
 			s.checkDowntimeHolds(position, entry.state)
 			s.checkAutomaticHandover(position, entry.state)

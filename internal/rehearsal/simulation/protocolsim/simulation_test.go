@@ -84,7 +84,8 @@ func TestSeedsWithReusedIDs(t *testing.T) {
 
 // P3: no UID has two live processes.
 func TestSeedsWithChangedIdentities(t *testing.T) {
-	checkSeedsReach(t, firstPlanChangeSeeds, ReclaimSeedOffset+IdentitySeedOffset, "migration to UIDs", "UID at another port", "UID on another machine", "UID on a renamed machine")
+	checkSeedsReach(t, firstPlanChangeSeeds, ReclaimSeedOffset+IdentitySeedOffset, "migration to UIDs", "UID at another port", "UID on another machine", "UID on a renamed machine",
+		"new term during a wait for a predecessor", "reboot that ends a wait for a predecessor")
 }
 
 func TestSeedsWithAWrongManifest(t *testing.T) {
