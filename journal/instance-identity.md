@@ -35,7 +35,7 @@ The agent cannot tell a new instance from one that the plan has forgotten and a 
 - An empty directory silently starts a database without its data.
 - A refusal stalls a machine that leaves and rejoins under the sync.
 - **The new UID takes over the forgotten directory with its `id` or port**, as the name did before. The identity keeps the former UIDs, so that a rollback takes it back.
-  Creating a directory marks the older ones of its port as superseded; otherwise an instance whose directory an operator has deleted would take a forgotten sibling's.
+  Among several such directories a stored rank first chose the last; they now need a decision. Creating a directory marks the older ones of its port as superseded; otherwise an instance whose directory an operator has deleted would take a forgotten sibling's.
 
 A moved instance never takes one over. A rename without `renamed_from` is recognized by its address, because the former procedure would otherwise have ended in empty directories.
 Only names of the generated form are scanned, so a backup beside a directory is no second owner. The identity has the cluster's fingerprint, because a second `lumen init` repeats the UIDs.
@@ -64,12 +64,53 @@ It waits for 98% of the machines, not for the confirmed ones: early in a recover
 `TestEveryInstanceFindsItsOwnData` found two faults of this migration. A rollback to a version without UIDs matched a reused row's directory name to another instance's, which needed the table of aliases.
 And one flag for both "left" and "superseded" lost the link between the rows of a removed instance. A first version also dropped the tracing of the first two releases' rows; `plans/19` and `plans/70` then needed decisions, so it stayed.
 
-## What remains
+## Rows in place, and why a placement keeps its row
 
-A move or a port change still adds a row, which inherits the UID. Updating the row in place needs no new format:
+The plan was to update the row at a move, a port change or a rename, after a stop and a wait, so that the ledger would pass nothing between rows. It was dropped on reading, and not built.
+`repair/124` shows on real processes the three documented behaviors that it cannot keep:
 
-- `Successor.assignRows` is the one place that chooses rows. In place, the row keeps its UID, and gets an entry in `inherited` so that it takes over no directory. If it owns a directory without an identity, it also needs one in `legacyDirectories`.
-- `Plan.Moves` must then hold the origin's placement instead of a row, in a new field.
-- `ListReusedRows` and `HasSameInstance` take another machine for a reuse, and must compare UIDs. `Topology.checkDeclaration` requires a fixed placement for each ordinal.
-- The ledger must refuse an update with an open grant, so `--stop-removed` becomes a stop and then an activation. Reports without a generation need the plan's revision.
-- Then `isVacated`, `HoldPredecessor`, and the passing of holds and completions serve only the replay of stored entries.
+| behavior | stop, wait, and activate | activate, and update the row by a second version |
+| --- | --- | --- |
+| `apply --stop-removed` takes effect at once beside a dead machine, or a process that ignores its stop | The whole change, and every later one of the sync, waits for a fence | Kept |
+| One command makes one version, for `--base-version` and the 10 retained ones | Kept | Each group of exits makes one, and the new port waits for its distribution |
+| After a false fence and a move, the old process is charged, stopped and reported | Its ID then names the new placement | Likewise |
+
+Two placements of one UID thus exist together, and each needs its watts, port, stop order and reports. That is what a row is. Updating only the rows without a grant would be a second mechanism,
+and would delete nothing: a move must reset the record anyway, since a completion, a stop order and a hold belong to the data on one host. A row for each placement also keeps a report from outliving a move away and back:
+it names the placement, whose observation the activation has cleared, and a reused row has a generation of its own.
+
+With UIDs the ledger infers no pair. It takes the former row from the UID (`plan.FindFormerRow`), in one pass over the added rows instead of up to three. That also fixed two faults: a hold was lost at a removal
+and a return with another port, and an ended hold came back with the former port. The inference serves only plans without UIDs, in the files `legacy_*.go`. It can go once no build writes format 2, apart from the replay.
+Two rules without a UID remain, because the manual promises them: the only instance of a service waits for all removed ones, and a stop order passes between the ports of a stateless or gated service.
+
+## No empty directory beside data
+
+The first rule listed the suspicious cases: no identity, a UID that was never issued, and a mark of the plan on new machines. Each new way to break a UID was then a hole, and there were five.
+The rule is now the inverse (`other_data.go`): all data of the service may be the instance's own, unless a stored fact says otherwise.
+
+| fact that permits an empty directory | result |
+| --- | --- |
+| Only a declared UID | Any scale-down would stall a later instance on that machine, and in standby only at the next recovery. |
+| Also a removal that keeps the machine and adds no instance | `plans/73` failed: a manifest that exchanges a machine, and a later move there, needed a decision that `b72c9077` did not. |
+| A list in the plan of the UIDs that ended without a decision | Not built. It grows with each removed machine, on every agent. |
+| **Also a removal that keeps the machine and restores no UID** | The plan marks the rows as retired, and the agent copies that to the identity, which outlasts the row. |
+
+The price is one decision where a sibling moved away and was removed after the reuse of its row, or was removed before the upgrade, or while its agent was down until that reuse.
+Keeping those rows failed `TestIDsAreReusedWhileAnAgentIsDown`.
+Without UIDs the only fact is a row that names the directory. The machine's name in `last-launch` was tried too, and failed once a machine returned after the reuse of some of its rows.
+
+A decision stayed in the plan, so `--new-data` also covered a later loss of the identity, and a chosen name could take a later sibling's directory. Clearing it at the next change leaves the time until then.
+The agent now ends it at the launch, by a file outside the directory. The decision has the ledger's generation, so repeating it is a new one.
+
+## Moves that `lumen recover` loses
+
+An agent with a lost plan does not register, so two inventories with one UID never meet in the ledger. The leader therefore asks 32 unaccounted machines a second for their plan, compares the UIDs, and stops and holds what that places on an unaccounted machine.
+That alone loses the race against the former machine, which was off during the move and so joins first. Waiting for all machines would make each dead one block all data. Instances with data wait for half of them:
+a version that most machines hold then always comes first. As a rule for every recovery that failed `TestRecoveryFromCorruptNodesWithoutWitnesses`, in which one machine of three must start without an operator.
+It therefore applies only if the sources are a minority of the nodes. What remains needs holders that are all unreachable, and either backups of most nodes or half of the machines without that version.
+
+## Tests
+
+`TestEveryInstanceFindsItsOwnData` also renames without a declaration and deletes identities. It found that a move without UIDs could take a sibling's directory on such a machine; that now needs `--directories-checked`.
+`TestNoUIDHasTwoProcesses` drives the ledger through `lumen recover`, which the protocol simulation lacks. It found [a panic](bugs/property-rollback-panics-after-recover.md), and that comparing version numbers missed a lost plan after a second recovery.
+It assumes that the lost ledger's stops have ended, and that an agent with a lost plan is reachable.

@@ -97,6 +97,8 @@ type Control struct {
 	KeepsDependents bool
 	// ReleasesPower makes ActionStop set HasReleasedPower.
 	ReleasesPower bool
+	// HoldsAsRetired makes ActionStop of a declared instance also set HoldDowntime, which no reboot ends. In standby it does nothing else.
+	HoldsAsRetired bool
 	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
 	// ActionHandover accept a region that is not serving, and ActionAllowOn exceed a budget.
 	IsForced bool
@@ -149,7 +151,7 @@ func (s *State) checkStop(control *Control) error {
 	if control.ReleasesPower && !s.HasRules(Version4) {
 		return errors.New("stop --release needs entry version 4; upgrade all ledger nodes first")
 	}
-	if control.IncludesHandedOver {
+	if control.IncludesHandedOver || control.HoldsAsRetired {
 		return nil
 	}
 	return s.checkSupervising(control)

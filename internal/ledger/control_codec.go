@@ -23,7 +23,7 @@ func encodeControl(c Control) *lumenpb.Control {
 		Action: uint32(c.Action), TargetKind: uint32(c.Target.Kind), TargetId: c.Target.ID, Attribution: encodeAttribution(c.Attribution),
 		Detail: c.Detail, BudgetMilliwatts: int64(c.Budget), Dependency: uint32(c.Dependency), ObservedIndex: uint64(c.ObservedIndex),
 		KeepsDependents: c.KeepsDependents, IsForced: c.IsForced, IncludesHandedOver: c.IncludesHandedOver, MinReady: uint32(c.MinReady),
-		IsAutomatic: c.IsAutomatic, ReleasesPower: c.ReleasesPower, Inferences: uint32(c.Inferences),
+		IsAutomatic: c.IsAutomatic, ReleasesPower: c.ReleasesPower, HoldsAsRetired: c.HoldsAsRetired, Inferences: uint32(c.Inferences),
 	}
 }
 
@@ -33,7 +33,7 @@ func decodeControl(message *lumenpb.Control) Control {
 		Attribution: decodeAttribution(message.Attribution), Detail: message.Detail, Budget: region.Milliwatts(message.BudgetMilliwatts),
 		Dependency: region.ServiceID(message.Dependency), ObservedIndex: region.LedgerIndex(message.ObservedIndex),
 		KeepsDependents: message.KeepsDependents, IsForced: message.IsForced, IncludesHandedOver: message.IncludesHandedOver, MinReady: int(message.MinReady),
-		IsAutomatic: message.IsAutomatic, ReleasesPower: message.ReleasesPower, Inferences: Inferences(message.Inferences),
+		IsAutomatic: message.IsAutomatic, ReleasesPower: message.ReleasesPower, HoldsAsRetired: message.HoldsAsRetired, Inferences: Inferences(message.Inferences),
 	}
 }
 

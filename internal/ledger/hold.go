@@ -143,6 +143,12 @@ func (s *State) appendHardDependents(services []target.Target) []target.Target {
 }
 
 func (s *State) applyStop(control *Control) {
+	if control.HoldsAsRetired && control.Target.Kind == target.Instance && !control.Target.IsReplacement() {
+		s.setDowntimeHold(region.InstanceID(control.Target.ID), true)
+		if s.isStandby {
+			return
+		}
+	}
 	if s.isStandby {
 		s.applyArm(control)
 	}

@@ -143,10 +143,11 @@ func (s *State) mayBeReady(id region.InstanceID) bool {
 func (s *State) releaseWorstCase(id region.MachineID) {
 	if s.machines[id].IsUnaccounted {
 		s.updateMachine(id, func(machine *Machine) { machine.IsUnaccounted, machine.WasFenced = false, false })
+		mayHaveLackedVersions := s.MayLackPlanVersions()
 		s.unaccountedCount--
 		s.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
-		if s.unaccountedCount == 0 { // what must not run twice has waited for this on every machine
+		if s.unaccountedCount == 0 || mayHaveLackedVersions && !s.MayLackPlanVersions() { // what must not run twice has waited for this on every machine
 			for machine := range region.MachineID(len(s.machines)) {
 				s.changes.Grantable = append(s.changes.Grantable, machine)
 			}

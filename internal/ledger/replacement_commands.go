@@ -97,13 +97,13 @@ func (s *State) MayReplace(original region.InstanceID) bool {
 	}
 }
 
-// mayRunElsewhere reports whether a replacement may be running for an instance that must not run twice (P3).
+// mayRunElsewhere reports whether an instance that must not run twice may be running as a replacement, or after a lost move (P3).
 func (s *State) mayRunElsewhere(original region.InstanceID) bool {
 	service := s.plan.Instances[original].Service
 	switch policy := s.plan.Services[service].Replace; {
 	case policy == manifest.ReplaceAlways:
 		return false
-	case policy == manifest.ReplaceAfterFence && s.unaccountedCount > 0:
+	case policy == manifest.ReplaceAfterFence && s.unaccountedCount > 0, s.MayLackPlanVersions() && s.plan.Services[service].MayHaveData():
 		return true
 	}
 	return slices.ContainsFunc(s.ListServiceReplacements(service), func(id region.InstanceID) bool {

@@ -53,6 +53,7 @@ func (s *Snapshot) Encode() []byte {
 		ReviewTime:          int64(s.downtime.reviewTime),
 		LastReviewTime:      int64(s.downtime.lastReviewTime),
 		Takeovers:           column.Convert[uint32](s.takeovers),
+		LacksSourceQuorum:   s.lacksSourceQuorum,
 		ProvisionalHolds:    column.Convert[uint32](s.provisionalHolds),
 		Machines:            column.Map(s.machines, encodeMachine),
 		BudgetMilliwatts:    column.Convert[int64](s.budgets),
@@ -173,6 +174,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		automaticHandoverIndex: region.LedgerIndex(message.AutomaticHandoverIndex),
 		hasHandedOver:          message.HasHandedOver,
 		isStandbyCarried:       message.IsStandbyCarried,
+		lacksSourceQuorum:      message.LacksSourceQuorum,
 		provisionalHolds:       column.Convert[region.InstanceID](message.ProvisionalHolds),
 
 		version:        Version(cmp.Or(message.EntryVersion, message.FormatVersion)),

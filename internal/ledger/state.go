@@ -43,6 +43,7 @@ type State struct {
 
 	replacementIndex replacementIndex
 	unaccountedCount int // of the machines with IsUnaccounted
+	unrevokedCount   int // of the machines that can register
 
 	getSuccessor func() *Successor // optional
 	sharedCopy   weak.Pointer[State]
@@ -72,6 +73,8 @@ type records struct {
 	takeovers  []region.InstanceID // those with HoldPredecessor; never modified, so copies may share it
 
 	provisionalHolds []region.InstanceID // sorted: the downtime holds that excuseShutdown ends; never modified, so copies may share it
+
+	lacksSourceQuorum bool // see NoteSourceCount
 
 	automaticHandoverIndex region.LedgerIndex // of the latest
 	disabledInferences     Inferences
@@ -176,6 +179,9 @@ func (s *State) accountMachine(id region.MachineID, sign int) {
 		s.usage.freeIdleWatts(id, sign)
 	}
 	s.countUndecided(id, sign)
+	if !s.plan.IsRevoked(id) {
+		s.unrevokedCount += sign
+	}
 	if s.machines[id].IsUnaccounted {
 		s.unaccountedCount += sign
 		s.chargeWorstCase(id, region.Milliwatts(sign))

@@ -109,6 +109,7 @@ type Control struct {
 	ObservedIndex      uint64                 `protobuf:"varint,8,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	KeepsDependents    bool                   `protobuf:"varint,9,opt,name=keeps_dependents,json=keepsDependents,proto3" json:"keeps_dependents,omitempty"`
 	IsForced           bool                   `protobuf:"varint,10,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	HoldsAsRetired     bool                   `protobuf:"varint,11,opt,name=holds_as_retired,json=holdsAsRetired,proto3" json:"holds_as_retired,omitempty"`
 	IncludesHandedOver bool                   `protobuf:"varint,100,opt,name=includes_handed_over,json=includesHandedOver,proto3" json:"includes_handed_over,omitempty"`
 	MinReady           uint32                 `protobuf:"varint,140,opt,name=min_ready,json=minReady,proto3" json:"min_ready,omitempty"`
 	IsAutomatic        bool                   `protobuf:"varint,260,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
@@ -214,6 +215,13 @@ func (x *Control) GetKeepsDependents() bool {
 func (x *Control) GetIsForced() bool {
 	if x != nil {
 		return x.IsForced
+	}
+	return false
+}
+
+func (x *Control) GetHoldsAsRetired() bool {
+	if x != nil {
+		return x.HoldsAsRetired
 	}
 	return false
 }
@@ -408,7 +416,7 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\xa8\x04\n" +
+	"\x0erequest_digest\x18\xca\x02 \x01(\x06R\rrequestDigest\"\xd2\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\rR\x06action\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\rR\n" +
@@ -423,7 +431,8 @@ const file_lumen_v1_control_proto_rawDesc = "" +
 	"\x0eobserved_index\x18\b \x01(\x04R\robservedIndex\x12)\n" +
 	"\x10keeps_dependents\x18\t \x01(\bR\x0fkeepsDependents\x12\x1b\n" +
 	"\tis_forced\x18\n" +
-	" \x01(\bR\bisForced\x120\n" +
+	" \x01(\bR\bisForced\x12(\n" +
+	"\x10holds_as_retired\x18\v \x01(\bR\x0eholdsAsRetired\x120\n" +
 	"\x14includes_handed_over\x18d \x01(\bR\x12includesHandedOver\x12\x1c\n" +
 	"\tmin_ready\x18\x8c\x01 \x01(\rR\bminReady\x12\"\n" +
 	"\fis_automatic\x18\x84\x02 \x01(\bR\visAutomatic\x12&\n" +

@@ -2056,6 +2056,7 @@ type LedgerSnapshot struct {
 	ReviewTime             int64                     `protobuf:"varint,102,opt,name=review_time,json=reviewTime,proto3" json:"review_time,omitempty"`
 	LastReviewTime         int64                     `protobuf:"varint,104,opt,name=last_review_time,json=lastReviewTime,proto3" json:"last_review_time,omitempty"`
 	Takeovers              []uint32                  `protobuf:"varint,103,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
+	LacksSourceQuorum      bool                      `protobuf:"varint,41,opt,name=lacks_source_quorum,json=lacksSourceQuorum,proto3" json:"lacks_source_quorum,omitempty"`
 	ProvisionalHolds       []uint32                  `protobuf:"varint,105,rep,packed,name=provisional_holds,json=provisionalHolds,proto3" json:"provisional_holds,omitempty"`
 	Chronology             *LedgerChronology         `protobuf:"bytes,30,opt,name=chronology,proto3" json:"chronology,omitempty"`
 	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
@@ -2330,6 +2331,13 @@ func (x *LedgerSnapshot) GetTakeovers() []uint32 {
 		return x.Takeovers
 	}
 	return nil
+}
+
+func (x *LedgerSnapshot) GetLacksSourceQuorum() bool {
+	if x != nil {
+		return x.LacksSourceQuorum
+	}
+	return false
 }
 
 func (x *LedgerSnapshot) GetProvisionalHolds() []uint32 {
@@ -2870,7 +2878,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x97\x16\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc7\x16\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2911,7 +2919,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vreview_time\x18f \x01(\x03R\n" +
 	"reviewTime\x12(\n" +
 	"\x10last_review_time\x18h \x01(\x03R\x0elastReviewTime\x12\x1c\n" +
-	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12+\n" +
+	"\ttakeovers\x18g \x03(\rR\ttakeovers\x12.\n" +
+	"\x13lacks_source_quorum\x18) \x01(\bR\x11lacksSourceQuorum\x12+\n" +
 	"\x11provisional_holds\x18i \x03(\rR\x10provisionalHolds\x12:\n" +
 	"\n" +
 	"chronology\x18\x1e \x01(\v2\x1a.lumen.v1.LedgerChronologyR\n" +

@@ -28,6 +28,14 @@ func (r Revision) Follows(other Revision) bool { return r.ChangeCount == other.C
 // String returns VERSION-NONCE.
 func (r Revision) String() string { return fmt.Sprintf("%d-%016x", r.Version(), r.Nonce) }
 
+// ParseRevision reverses Revision.String.
+func ParseRevision(text string) (r Revision, isValid bool) {
+	_, err := fmt.Sscanf(text, "%d-%x", &r.ChangeCount, &r.Nonce)
+	isValid = err == nil && r.ChangeCount > 0
+	r.ChangeCount--
+	return r, isValid
+}
+
 // Encode converts the revision to its wire form, which is nil for the zero value.
 func (r Revision) Encode() *lumenpb.PlanRevision {
 	if r == (Revision{}) {

@@ -22,13 +22,15 @@ import (
 // fenceSurveyTime is how long lumen doctor begins new queries, and fenceSurveyTimeout how long it waits for all.
 const fenceSurveyTime, fenceSurveyTimeout = 10 * time.Second, 25 * time.Second
 
+var errPlanChanged = errors.New("the plan has changed")
+
 func (p *process) readPower(ctx context.Context, revision plan.Revision, queried target.Target) (isOff bool, err error) {
 	files, err := p.plans.Load().active.load()
 	switch {
 	case err != nil:
 		return false, err
 	case files.Plan.Revision != revision:
-		return false, errors.New("the plan has changed")
+		return false, errPlanChanged
 	case p.ReadPower != nil:
 		return p.ReadPower(ctx, files.Launches.GetFencing(), files.Plan, queried)
 	default:

@@ -129,7 +129,7 @@ func (p *process) buildJobs() []func(context.Context) error {
 			&controlService{p}, &recordingService{p}, &instanceProxy{p}, &doctorService{p})
 	}
 	return []func(context.Context) error{
-		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership,
+		p.node.Run, p.recording.Run, driver.driveReplica, hugepage.AdviseHeap, driver.serveAgents, serveOperators, members.announceMembership, p.watchLostPlans,
 		publisher.publishPlans, status.logStalls, times.saveTime, trust.enforceTrust, trust.followTrust, trust.announceTrust, witnesses.maintainWitnesses,
 		p.stopFormerNodes,
 	}

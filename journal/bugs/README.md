@@ -402,3 +402,6 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The choice of machines for replacements grew faster than the region](field-03-replacement-search.md)
 - [A soft edge was waived just before its target was granted](field-04-early-soft-waiver.md)
 - [An undeclared edge that closed a cycle stalled the recovery](field-05-undeclared-cycle.md)
+- [A rollback after `lumen recover` crashed the leader](property-rollback-panics-after-recover.md)
+- [An instance started in an empty directory beside its data](reading-empty-directory-beside-data.md)
+- [A lost move went unnoticed if no agent answered `lumen recover`](repair-107-lost-move-without-an-answer.md)

@@ -22,8 +22,8 @@ func TestInstanceOfALostMoveIsHeld(t *testing.T) {
 			t.Fatal(err)
 		}
 		r := Recovery{plan: recovered, lostState: ledger.NewState(recovered), budgets: ledger.NewState(recovered).CarryBudgets(recovered)}
-		if r.lostMoves, err = listLostMoves(recovered, later); err != nil || !slices.Equal(r.lostMoves, []lostMove{{1, "m2"}}) {
-			t.Fatalf("listLostMoves() = %v, %v; expected only db/1 on m2", r.lostMoves, err)
+		if r.lostMoves, err = plan.ListLostMoves(recovered, later); err != nil || !slices.Equal(r.lostMoves, []plan.LostMove{{Instance: 1, MachineName: "m2"}}) {
+			t.Fatalf("ListLostMoves() = %v, %v; expected only db/1 on m2", r.lostMoves, err)
 		}
 		state, err := ledger.RestoreState(recovered, r.buildSnapshot(1).Encode())
 		if err != nil || state.GetInstance(0).IsHeldAfterDowntime() || !state.GetInstance(1).IsHeldAfterDowntime() {

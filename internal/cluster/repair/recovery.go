@@ -66,7 +66,8 @@ type Recovery struct {
 
 	surveyedMachines              []region.MachineID
 	survey                        membership.SurveyResult
-	lostMoves                     []lostMove
+	lostMoves                     []plan.LostMove
+	sourceNodes                   map[region.NodeID]bool
 	lostMovesError                error
 	beginsPaused, beginsInStandby bool // set by Commit
 }
@@ -79,7 +80,7 @@ func PrepareRecovery(ctx context.Context, config RecoveryConfig) (*Recovery, err
 	if err := datadir.CheckAbsent(config.OutputDirectory); err != nil {
 		return nil, err
 	}
-	r := &Recovery{RecoveryConfig: config}
+	r := &Recovery{RecoveryConfig: config, sourceNodes: map[region.NodeID]bool{}}
 	if err := r.readNodeFiles(); err != nil {
 		return nil, err
 	}
@@ -134,8 +135,9 @@ func (r *Recovery) buildSnapshot(epoch region.Epoch) *ledger.Snapshot {
 		}
 	}
 	snapshot.KeepStandby(r.plan, newest, r.survey.OpenGates)
+	snapshot.NoteSourceCount(len(r.sourceNodes), len(r.lostMembership.Members))
 	for _, move := range r.lostMoves {
-		snapshot.HoldAsRetired(move.id)
+		snapshot.HoldAsRetired(move.Instance)
 	}
 	if r.lacksEntries() {
 		snapshot.PauseForLostHolds(r.plan)
@@ -183,7 +185,7 @@ func (r *Recovery) readNodeFiles() error {
 		if !isNode || directory.Config.Fingerprint != r.cluster.Fingerprint {
 			return fmt.Errorf("%s belongs to %s, expected a ledger node of cluster %s", directory.Path, directory.Config.Identity, r.cluster.Fingerprint)
 		}
-		r.lostEpoch = max(r.lostEpoch, id.Epoch())
+		r.lostEpoch, r.sourceNodes[id] = max(r.lostEpoch, id.Epoch()), true
 		if stored, err := directory.ReadMembership(); err == nil {
 			r.noteMembership(stored)
 		}

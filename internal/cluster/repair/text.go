@@ -62,7 +62,7 @@ func (r *Recovery) DescribeLosses() string {
 			fmt.Fprintf(&text, "  That plan cannot be read (%v). Repeat each lost move before lumen resume, or its instance runs twice.\n", r.lostMovesError)
 		}
 		for _, move := range r.lostMoves {
-			fmt.Fprintf(&text, "  It has %s on %s. That instance is held as retired until you repeat the move, or run lumen start for it.\n", r.plan.FormatInstance(move.id), move.machineName)
+			fmt.Fprintf(&text, "  It has %s on %s. That instance is held as retired until you repeat the move, or run lumen start for it.\n", r.plan.FormatInstance(move.Instance), move.MachineName)
 		}
 	}
 	for _, revocation := range r.listSurveyedRevocations() {

@@ -41,6 +41,9 @@ func (d *Diagnosis) describeDowntimeHold(found *blocker, name string) (summary s
 	}
 	summary = strings.Join(locations, ", ") + formatPart(heldCount-len(locations), "more") +
 		" went down in standby, and may have been retired or failed over, so no recovery starts it"
+	if d.state.Generation().Epoch() > 0 {
+		summary += "; or a plan version that lumen recover has lost has moved it"
+	}
 	return summary, append(suggestions, newApplySuggestion("removing what was retired", "retire instances of "+name))
 }
 

@@ -145,7 +145,7 @@ func (d *Diagnosis) checkService(id region.ServiceID, builder *groupBuilder) {
 		result.unheardDependency = d.findUnheardDependency(id)
 	}
 	// A plan change may have made it replace: never while its replacement runs.
-	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0
+	result.mustNotRunTwice = service.GetLossPolicy() == manifest.ReplaceAfterFence || len(d.state.ListServiceReplacements(id)) > 0 || d.state.MayLackPlanVersions()
 	result.missingCount = d.countMissing(id)
 	isReplaceable := service.GetLossPolicy() != manifest.ReplaceNever
 	for instance := range ledger.PrefetchMachines(d.state, service.Instances, d.machines) {

@@ -131,7 +131,9 @@ func (d *Diagnosis) describeFailingReplacement(found *blocker, name string) (str
 func (d *Diagnosis) describeReplaced(found *blocker, _ string) (string, []client.Remedy) {
 	summary := d.locateInstance(found.instance) + " must not run twice, so it waits "
 	replacement, exists := d.findRunningReplacement(found.instance)
-	if !exists {
+	if !exists && d.state.MayLackPlanVersions() {
+		return d.nameUnaccountedMachine(summary + "until half of the machines have registered or are fenced: lumen recover may have lost a plan version that moves it")
+	} else if !exists {
 		return d.nameUnaccountedMachine(summary + "until every machine has registered or is fenced: since lumen recover, any of them may run its replacement")
 	}
 	summary += "for the end of its replacement " + d.locateInstance(replacement)
