@@ -118,7 +118,7 @@ func (s *State) updateDowntimes(instances iter.Seq[region.InstanceID]) {
 	}
 	var begun, exempt []region.InstanceID // written last, so that the order of instances decides no exemption
 	for id := range instances {
-		if s.instances[id].IsHeldAfterDowntime() && s.ready.IsReady(id) && !(s.instances[id].IsStopping() && s.HasRules(Version4)) {
+		if s.instances[id].IsHeldAfterDowntime() && s.ready.IsReady(id) && (!s.instances[id].IsStopping() || !s.HasRules(Version4)) {
 			s.setDowntimeHold(id, false)
 		}
 		switch {

@@ -334,7 +334,9 @@ type PlanIdentities struct {
 	DirectoryChoices  *PlanNames `protobuf:"bytes,7,opt,name=directory_choices,json=directoryChoices,proto3" json:"directory_choices,omitempty"`
 	ChoiceGenerations []uint32   `protobuf:"varint,10,rep,packed,name=choice_generations,json=choiceGenerations,proto3" json:"choice_generations,omitempty"` // in the order of directory_choices
 	// The removed rows of the instances that an operator has ended.
-	RetiredRows        []uint32   `protobuf:"varint,11,rep,packed,name=retired_rows,json=retiredRows,proto3" json:"retired_rows,omitempty"`
+	RetiredRows []uint32 `protobuf:"varint,11,rep,packed,name=retired_rows,json=retiredRows,proto3" json:"retired_rows,omitempty"`
+	// The rows of the instances that were declared again after a removal.
+	RestoredRows       []uint32   `protobuf:"varint,12,rep,packed,name=restored_rows,json=restoredRows,proto3" json:"restored_rows,omitempty"`
 	FormerMachineNames *PlanNames `protobuf:"bytes,8,opt,name=former_machine_names,json=formerMachineNames,proto3" json:"former_machine_names,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -436,6 +438,13 @@ func (x *PlanIdentities) GetChoiceGenerations() []uint32 {
 func (x *PlanIdentities) GetRetiredRows() []uint32 {
 	if x != nil {
 		return x.RetiredRows
+	}
+	return nil
+}
+
+func (x *PlanIdentities) GetRestoredRows() []uint32 {
+	if x != nil {
+		return x.RestoredRows
 	}
 	return nil
 }
@@ -1427,7 +1436,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"uid_series\x18\xc1\x02 \x01(\v2\x17.lumen.v1.PlanUIDSeriesR\tuidSeries\x127\n" +
 	"\finstance_ids\x18\xc2\x02 \x01(\v2\x13.lumen.v1.PlanNamesR\vinstanceIds\x12:\n" +
 	"\vuid_aliases\x18\xc3\x02 \x01(\v2\x18.lumen.v1.PlanUIDAliasesR\n" +
-	"uidAliasesJ\x06\b\xba\x02\x10\xbb\x02\"\xab\x04\n" +
+	"uidAliasesJ\x06\b\xba\x02\x10\xbb\x02\"\xd0\x04\n" +
 	"\x0ePlanIdentities\x12'\n" +
 	"\x0finheriting_rows\x18\x01 \x03(\rR\x0einheritingRows\x12)\n" +
 	"\x10inherited_series\x18\x02 \x03(\rR\x0finheritedSeries\x12-\n" +
@@ -1439,7 +1448,8 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x11directory_choices\x18\a \x01(\v2\x13.lumen.v1.PlanNamesR\x10directoryChoices\x12-\n" +
 	"\x12choice_generations\x18\n" +
 	" \x03(\rR\x11choiceGenerations\x12!\n" +
-	"\fretired_rows\x18\v \x03(\rR\vretiredRows\x12E\n" +
+	"\fretired_rows\x18\v \x03(\rR\vretiredRows\x12#\n" +
+	"\rrestored_rows\x18\f \x03(\rR\frestoredRows\x12E\n" +
 	"\x14former_machine_names\x18\b \x01(\v2\x13.lumen.v1.PlanNamesR\x12formerMachineNames\"j\n" +
 	"\rPlanUIDSeries\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12%\n" +

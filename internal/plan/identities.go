@@ -21,7 +21,7 @@ type identityTable struct {
 	sortedInherited []inheritedUID
 	// These mark the removed rows after which another has had their UID, or their placement.
 	isVacated, isSuperseded map[region.InstanceID]bool
-	isRetired               map[region.InstanceID]bool   // see IsRetired
+	isRetired, isRestored   map[region.InstanceID]bool   // see IsRetired and IsRestored
 	ids                     map[region.InstanceID]string // of the last row of each instance that has one
 	choices                 map[region.InstanceID]region.DirectoryDecision
 	formerNames             map[region.MachineID]string
@@ -65,6 +65,7 @@ func (t *identityTable) clone() identityTable {
 		series: cloneMap(t.series), inherited: cloneMap(t.inherited), isSuperseded: cloneMap(t.isSuperseded), isUnattributed: cloneMap(t.isUnattributed),
 		ids: cloneMap(t.ids), choices: cloneMap(t.choices), formerNames: cloneMap(t.formerNames),
 		legacyDirectories: cloneMap(t.legacyDirectories), aliases: cloneMap(t.aliases), isVacated: cloneMap(t.isVacated), isRetired: cloneMap(t.isRetired),
+		isRestored: cloneMap(t.isRestored),
 	}
 }
 
@@ -73,6 +74,7 @@ func (t *identityTable) deleteRow(id region.InstanceID) {
 	delete(t.isVacated, id)
 	delete(t.isSuperseded, id)
 	delete(t.isRetired, id)
+	delete(t.isRestored, id)
 	delete(t.isUnattributed, id)
 	delete(t.legacyDirectories, id)
 	delete(t.ids, id)
@@ -134,9 +136,11 @@ func (p *Plan) FindDeclaredUID(service region.ServiceID, uid region.InstanceUID)
 	return 0, false
 }
 
-// IsRetired reports whether a change has ended the instance of a row. It has not if it also removes the machine, which may return under
-// another name, or restores a UID of the service that was not retired, which may be the same instance.
+// IsRetired reports whether a change has removed the instance of a row and kept its machine. A removed machine may return under another name.
 func (p *Plan) IsRetired(id region.InstanceID) bool { return p.identities.isRetired[id] }
+
+// IsRestored reports whether a declared instance with data has ever been removed. It may have had another UID meanwhile.
+func (p *Plan) IsRestored(id region.InstanceID) bool { return p.identities.isRestored[id] }
 
 // GetManifestID returns the id that the manifest gives to an instance, or "". An agent's plan has only those of its machine.
 func (p *Plan) GetManifestID(id region.InstanceID) string { return p.identities.ids[id] }
@@ -255,12 +259,13 @@ func (s *Successor) assignSeries() {
 // markRemovedRows needs the derived fields of the next plan. A manifest prefers the rows of a placement that are not superseded.
 func (s *Successor) markRemovedRows() {
 	active, p := s.active, s.next
-	t, restoresUID := &p.identities, map[region.ServiceID]bool{}
+	t := &p.identities
 	for _, id := range ListAddedInstances(active, p) {
 		others := p.ListOtherPlacements(id)
 		isNew := p.IsFirstPlacement(id) && !p.HasSameInstance(active, id)
-		if !isNew && !t.isRetired[id] && !slices.ContainsFunc(others, active.IsDeclared) {
-			restoresUID[p.Instances[id].Service] = true
+		continuesUnrestored := slices.ContainsFunc(others, func(other region.InstanceID) bool { return active.IsDeclared(other) && !active.IsRestored(other) })
+		if !isNew && !continuesUnrestored && p.GetService(id).MayHaveData() {
+			t.isRestored[id] = true
 		}
 		delete(t.isSuperseded, id)
 		delete(t.isVacated, id)
@@ -273,11 +278,12 @@ func (s *Successor) markRemovedRows() {
 	}
 	for _, removed := range ListAddedInstances(p, active) {
 		delete(t.choices, removed)
+		delete(t.isRestored, removed)
 		row := p.Instances[removed]
 		if !p.Services[row.Service].MayHaveData() {
 			continue
 		}
-		if !t.isVacated[removed] && !restoresUID[row.Service] && !p.Machines[row.Machine].IsRemoved {
+		if !t.isVacated[removed] && !p.Machines[row.Machine].IsRemoved {
 			for _, id := range append(p.ListOtherPlacements(removed), removed) {
 				t.isRetired[id] = true
 			}

@@ -287,6 +287,17 @@ func TestRetirementOutlastsItsRowAndTheAgent(t *testing.T) {
 	h.expectDirectories("m2-5-0 m3-5-0 m0-5-0 m1-6-0")
 }
 
+// db/0 gets a second UID at the rename, leaves data on m3 with that, and has its first UID again after the rollback.
+func TestRestoredInstanceIsRefusedBesideRetiredData(t *testing.T) {
+	h := newHistoryWithUndeclaredRename(t, "m1:5 m2:5", "m1:6 m2:5")
+	h.moveInstance(0, "m3:6")
+	h.applyManifests("m2:5")
+	h.renameCounts[1] = 0
+	h.restoreVersion(0)
+	h.moveInstance(0, "m3:5")
+	h.expectDirectories("refused m2-5-0")
+}
+
 func TestUndeclaredRenameInTwoChangesNeedsADecision(t *testing.T) {
 	for _, isLegacy := range []bool{false, true} {
 		h := &planHistory{t: t, root: t.TempDir(), reclaimsRows: true, isLegacy: isLegacy, usesRenamedFrom: true, omitsRenamedFrom: true}

@@ -20,7 +20,8 @@ func (t *identityTable) encode(message *lumenpb.EncodedPlan) {
 	}
 	rows, series, aliases := &lumenpb.PlanIdentities{
 		InheritingRows: listSortedKeys(t.inherited), VacatedRows: listSortedKeys(t.isVacated),
-		SupersededRows: listSortedKeys(t.isSuperseded), UnattributedRows: listSortedKeys(t.isUnattributed), RetiredRows: listSortedKeys(t.isRetired),
+		SupersededRows: listSortedKeys(t.isSuperseded), UnattributedRows: listSortedKeys(t.isUnattributed),
+		RetiredRows: listSortedKeys(t.isRetired), RestoredRows: listSortedKeys(t.isRestored),
 		LegacyDirectories: encodeNames(t.legacyDirectories), DirectoryChoices: encodeNames(choices), FormerMachineNames: encodeNames(t.formerNames),
 	}, &lumenpb.PlanUIDSeries{}, &lumenpb.PlanUIDAliases{}
 	for _, row := range rows.InheritingRows {
@@ -82,7 +83,7 @@ func (p *Plan) decodeIdentities(message *lumenpb.EncodedPlan, machine *region.Ma
 		return err
 	}
 	if !column.AreBelow(slices.Concat(series.Services, aliases.Services), len(p.Services)) ||
-		!column.AreBelow(slices.Concat(rows.InheritingRows, rows.VacatedRows, rows.SupersededRows, rows.UnattributedRows, rows.RetiredRows), rowCount) {
+		!column.AreBelow(slices.Concat(rows.InheritingRows, rows.VacatedRows, rows.SupersededRows, rows.UnattributedRows, rows.RetiredRows, rows.RestoredRows), rowCount) {
 		return fmt.Errorf("a UID is not of the %d services and %d instances", len(p.Services), rowCount)
 	}
 	if !slices.IsSorted(rows.InheritingRows) {
@@ -115,7 +116,8 @@ func (p *Plan) decodeIdentities(message *lumenpb.EncodedPlan, machine *region.Ma
 		}
 	}
 	for flags, ids := range map[*map[region.InstanceID]bool][]uint32{
-		&t.isVacated: rows.VacatedRows, &t.isSuperseded: rows.SupersededRows, &t.isUnattributed: rows.UnattributedRows, &t.isRetired: rows.RetiredRows,
+		&t.isVacated: rows.VacatedRows, &t.isSuperseded: rows.SupersededRows, &t.isUnattributed: rows.UnattributedRows,
+		&t.isRetired: rows.RetiredRows, &t.isRestored: rows.RestoredRows,
 	} {
 		for _, id := range column.Convert[region.InstanceID](ids) {
 			if isKept(id) {

@@ -37,6 +37,7 @@ type operatorModel struct {
 	mayRefuse bool
 	// retirementHosts has, by token, the host from which a change of its own has removed the instance.
 	retirementHosts map[string]int
+	wasRemoved      map[string]bool // by token
 }
 
 type operatorIntent struct {
@@ -77,6 +78,10 @@ func (m *operatorModel) commit(databases []database, err error) {
 		m.renameCounts = m.intents[len(m.intents)-1].renameCounts
 		return
 	}
+	for i := 0; len(m.intents) > 0 && i < len(m.listDatabases()); i++ {
+		token := m.listDatabases()[i].token
+		m.wasRemoved[token] = m.wasRemoved[token] || !slices.ContainsFunc(databases, func(d database) bool { return d.token == token })
+	}
 	m.intents = append(m.intents, operatorIntent{databases, m.renameCounts, slices.Contains(m.isAbsent[:], true)})
 	for _, d := range databases {
 		delete(m.retirementHosts, d.token)
@@ -106,12 +111,13 @@ func (m *operatorModel) commit(databases []database, err error) {
 }
 
 // hasUnexplainedData reports whether d has no data on its host, and that has the data of an instance which is neither declared nor retired there.
+// A retirement does not count for one that has been removed itself.
 func (m *operatorModel) hasUnexplainedData(d database) bool {
 	for key := range m.directories {
 		token, isOnHost := strings.CutSuffix(key, fmt.Sprint(" ", d.host))
 		host, isRetired := m.retirementHosts[token]
 		isDeclared := slices.ContainsFunc(m.listDatabases(), func(other database) bool { return other.token == token })
-		if isOnHost && !isDeclared && !(isRetired && host == d.host) && !strings.HasPrefix(token, "replacement") {
+		if isOnHost && !isDeclared && (!isRetired || host != d.host || m.wasRemoved[d.token]) && !strings.HasPrefix(token, "replacement") {
 			return m.directories[fmt.Sprint(d.token, " ", d.host)] == ""
 		}
 	}
@@ -268,7 +274,7 @@ func TestEveryInstanceFindsItsOwnData(t *testing.T) {
 		h := &planHistory{t: random, root: t.TempDir(), reclaimsRows: true, isLegacy: rapid.Bool().Draw(random, "legacy"), usesRenamedFrom: rapid.Bool().Draw(random, "renamed_from")}
 		m := &operatorModel{
 			planHistory: h, random: random, usesIDs: !h.isLegacy && rapid.Bool().Draw(random, "ids"),
-			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{}, retirementHosts: map[string]int{},
+			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{}, retirementHosts: map[string]int{}, wasRemoved: map[string]bool{},
 		}
 		databases := []database{{"a", 0, 1}, {"b", 1, 1}, {"c", 1, 2}}
 		m.commit(databases, m.declare(databases))

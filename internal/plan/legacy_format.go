@@ -268,10 +268,15 @@ func (s *Successor) assignLaterRows() {
 	p.legacy.hasAllLaterRows = s.active.legacy.hasAllLaterRows || len(s.active.identities.isUnattributed) == 0
 }
 
-// carryDirectoryOwners keeps the pairs of which no row is reused.
+// carryDirectoryOwners keeps the pairs of which no row is reused, and the name of a directory that only a reused row gave.
 func (s *Successor) carryDirectoryOwners() {
 	owners := cloneMap(s.active.legacy.directoryOwners)
 	isReused := func(id region.InstanceID) bool { return s.active.Instances[id].Machine != s.next.Instances[id].Machine }
+	for heir, owner := range owners {
+		if isReused(owner) && !isReused(heir) && s.active.OwnsUnlabeledDirectory(heir) {
+			s.next.identities.legacyDirectories[heir] = s.active.FormatDirectoryName(heir)
+		}
+	}
 	maps.DeleteFunc(owners, func(heir, owner region.InstanceID) bool { return isReused(heir) || isReused(owner) })
 	s.next.legacy.directoryOwners = owners
 }

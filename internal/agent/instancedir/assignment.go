@@ -26,6 +26,7 @@ type Request struct {
 	IsLabeled        bool
 	IsRemoved        bool
 	IsRetired        bool // an operator has ended the instance, so its data is not that of a later one
+	IsRestored       bool // it may have had another UID, even a retired one
 	IsFirstPlacement bool // the UID was issued for this row
 	MayHaveData      bool
 }

@@ -55,14 +55,14 @@ func (a *assigner) mayBeOwn(r *Request, d *directory) bool {
 	case isLabeled && r.ID != "" && d.identity.ID != "" && r.ID != d.identity.ID:
 		return false
 	case user != nil:
-		return !user.IsRetired && a.Records.FindMachine(r.Service, user.UID) == ""
+		return (!user.IsRetired || r.IsRestored) && a.Records.FindMachine(r.Service, user.UID) == ""
 	case !isLabeled:
 		return true
 	}
 	if machine := a.Records.FindMachine(r.Service, key.uid); machine != "" { // this host may be declared under two names
 		return r.IsFirstPlacement && strings.EqualFold(machine, d.identity.Machine)
 	}
-	return !d.identity.IsRetired
+	return !d.identity.IsRetired || r.IsRestored || !a.Records.HasIssuedUID(r.Service, key.uid)
 }
 
 // refuseEmptyDirectory returns nil without directories.

@@ -24,7 +24,7 @@ func New(compiled *plan.Plan, id region.InstanceID) instancedir.Request {
 		return r
 	}
 	r.ID, r.DirectoryDecision = compiled.GetManifestID(id), compiled.GetDirectoryDecision(id)
-	r.IsFirstPlacement, r.IsRetired = compiled.IsFirstPlacement(id), compiled.IsRetired(id)
+	r.IsFirstPlacement, r.IsRetired, r.IsRestored = compiled.IsFirstPlacement(id), compiled.IsRetired(id), compiled.IsRestored(id)
 	r.DefaultName, r.OwnsUnlabeled = compiled.GetLegacyDirectory(id), compiled.OwnsUnlabeledDirectory(id)
 	r.HasRecordedName = r.DefaultName != ""
 	return r
