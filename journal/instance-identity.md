@@ -113,5 +113,6 @@ It therefore applies only if the sources are a minority of the nodes. What remai
 ## Tests
 
 `TestEveryInstanceFindsItsOwnData` also renames without a declaration and deletes identities. It found that a move without UIDs could take a sibling's directory on such a machine; that now needs `--directories-checked`.
+Two more wrong directories each took over 1,000 sequences: the reuse of a row renumbered the name of a removed duplicate, and a restored UID took over a sibling's directory by its port.
 `TestNoUIDHasTwoProcesses` drives the ledger through `lumen recover`, which the protocol simulation lacks. It found [a panic](bugs/property-rollback-panics-after-recover.md), and that comparing version numbers missed a lost plan after a second recovery.
 It assumes that the lost ledger's stops have ended, and that an agent with a lost plan is reachable.

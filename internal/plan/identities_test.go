@@ -298,6 +298,20 @@ func TestRestoredInstanceIsRefusedBesideRetiredData(t *testing.T) {
 	h.expectDirectories("refused m2-5-0")
 }
 
+// The instances get new UIDs at the rename, and the second then has the first one's former port.
+func TestRestoredInstanceTakesNoDirectoryOfAnotherUIDByItsPort(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5 m1:6")
+	h.usesRenamedFrom, h.omitsRenamedFrom, h.renameCounts[1] = true, true, 1
+	h.applyManifests("m1:7 m1:8")
+	h.isLegacy, h.reclaimsRows = false, false
+	h.chooseDirectory(0, "db-5-0")
+	h.chooseDirectory(1, "db-6-0")
+	h.moveInstance(0, "m1:9")
+	h.moveInstance(1, "m1:5")
+	h.restoreVersion(0)
+	h.expectDirectories("refused refused")
+}
+
 func TestUndeclaredRenameInTwoChangesNeedsADecision(t *testing.T) {
 	for _, isLegacy := range []bool{false, true} {
 		h := &planHistory{t: t, root: t.TempDir(), reclaimsRows: true, isLegacy: isLegacy, usesRenamedFrom: true, omitsRenamedFrom: true}

@@ -268,17 +268,26 @@ func (s *Successor) assignLaterRows() {
 	p.legacy.hasAllLaterRows = s.active.legacy.hasAllLaterRows || len(s.active.identities.isUnattributed) == 0
 }
 
-// carryDirectoryOwners keeps the pairs of which no row is reused, and the name of a directory that only a reused row gave.
+// carryDirectoryOwners keeps the pairs of which no row is reused. It records the name of each directory that a reuse would change, as its owner or a lower duplicate.
 func (s *Successor) carryDirectoryOwners() {
 	owners := cloneMap(s.active.legacy.directoryOwners)
 	isReused := func(id region.InstanceID) bool { return s.active.Instances[id].Machine != s.next.Instances[id].Machine }
-	for heir, owner := range owners {
-		if isReused(owner) && !isReused(heir) && s.active.OwnsUnlabeledDirectory(heir) {
-			s.next.identities.legacyDirectories[heir] = s.active.FormatDirectoryName(heir)
-		}
-	}
 	maps.DeleteFunc(owners, func(heir, owner region.InstanceID) bool { return isReused(heir) || isReused(owner) })
 	s.next.legacy.directoryOwners = owners
+	for _, reused := range s.addedRows {
+		if int(reused) >= len(s.active.Instances) || !s.active.GetService(reused).MayHaveData() {
+			continue
+		}
+		row := s.active.Instances[reused]
+		for _, id := range s.active.ListHostedInstances(row.Machine)[len(s.active.Machines[row.Machine].Instances):] {
+			if s.active.Instances[id].Service != row.Service || isReused(id) || !s.active.OwnsUnlabeledDirectory(id) {
+				continue
+			}
+			if name := s.active.FormatDirectoryName(id); name != s.next.FormatDirectoryName(id) {
+				s.next.identities.legacyDirectories[id] = name
+			}
+		}
+	}
 }
 
 func (r *legacyRecords) encode(message *lumenpb.EncodedPlan) {

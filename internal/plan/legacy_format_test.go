@@ -218,6 +218,19 @@ func TestNewInstanceTakesNoUnlabeledDirectoryThatASiblingLacks(t *testing.T) {
 	h.expectDirectories("m1-5-0 m2-5-0 m1-5-1")
 }
 
+// The row of db-5-0 is reused before its agent has labeled it, and the row of db-5-1 remains.
+func TestReuseOfALowerDuplicateChangesNoDirectoryName(t *testing.T) {
+	h := newLegacyHistory(t, "m1:5 m2:5", "m2:5")
+	h.moveInstance(0, "m1:5")
+	h.isDown[1], h.isLegacy = true, false
+	h.applyManifests("m1:5", "m3:5", "m0:5", "m0:6")
+	h.isDown[1] = false
+	h.moveInstance(0, "m1:7")
+	if started := h.launches[0]; started.refusal == nil && started.name != "db-5-1" {
+		t.Errorf("db/0 starts in %s, expected db-5-1 or a refusal", started.name)
+	}
+}
+
 // The lost versions gave port 6 its own directory. The recovered plan takes it for a port change.
 func TestRecoveredPlanWithoutUIDsNeedsADecisionForAnotherDirectory(t *testing.T) {
 	for choice, expected := range map[region.DirectoryChoice]string{"db-6-0": "m1-6-0", "db-5-0": "m1-5-0"} {

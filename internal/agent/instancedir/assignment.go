@@ -328,7 +328,7 @@ func (a *assigner) takeOverByPort(r *Request) {
 		} else if d.identity == nil {
 			return !hasRival || !a.hasData(d.name)
 		}
-		return !d.identity.IsSuperseded && (r.ID == "" || d.identity.ID == "")
+		return !d.identity.IsSuperseded && !r.IsRestored && (r.ID == "" || d.identity.ID == "")
 	})
 	duplicates := slices.DeleteFunc(slices.Clone(a.requests), func(other *Request) bool {
 		return other.Port != r.Port || !mayTakeOver(other) || a.assignments[other.getKey()] != nil
