@@ -312,6 +312,13 @@ func TestRestoredInstanceTakesNoDirectoryOfAnotherUIDByItsPort(t *testing.T) {
 	h.expectDirectories("refused refused")
 }
 
+func TestRetirementDoesNotOutlastItsRowAndARecovery(t *testing.T) {
+	h := newHistory(t, "m1:5 m2:5", "m2:5 m3:5", "m2:5 m3:5 m0:5")
+	h.loseVersions(3)
+	h.applyManifests("m2:5 m3:5 m0:5 m1:6")
+	h.expectDirectories("m2-5-0 m3-5-0 m0-5-0 refused")
+}
+
 func TestUndeclaredRenameInTwoChangesNeedsADecision(t *testing.T) {
 	for _, isLegacy := range []bool{false, true} {
 		h := &planHistory{t: t, root: t.TempDir(), reclaimsRows: true, isLegacy: isLegacy, usesRenamedFrom: true, omitsRenamedFrom: true}

@@ -200,7 +200,7 @@ func (m *operatorModel) takeStep() {
 	}).Draw(m.random, "step"); step {
 	case "move":
 		databases[index] = m.drawPlacement(databases, databases[index], false)
-		m.refusesUnrecorded = m.renameCounts != [hostCount]int{}
+		m.refusesUnrecorded = m.mayRefuse
 		err := m.tryMove(index, databases[index].formatPlacement(), "")
 		m.refusesUnrecorded = false
 		m.commit(databases, err)

@@ -25,9 +25,10 @@ type Request struct {
 	// IsLabeled is false for a gated instance, whose data is elsewhere, and under a plan without UIDs. No identity is then written.
 	IsLabeled        bool
 	IsRemoved        bool
-	IsRetired        bool // an operator has ended the instance, so its data is not that of a later one
-	IsRestored       bool // it may have had another UID, even a retired one
-	IsFirstPlacement bool // the UID was issued for this row
+	IsRetired        bool
+	Epoch            region.Epoch // of the plan
+	IsRestored       bool         // it may have had another UID, even a retired one
+	IsFirstPlacement bool         // the UID was issued for this row
 	MayHaveData      bool
 }
 
@@ -54,6 +55,13 @@ type instanceKey struct {
 }
 
 func (r *Request) getKey() instanceKey { return instanceKey{r.UID, r.ReplacementNumber} }
+
+func (r *Request) getRetirement() Retirement {
+	if r.IsRetired {
+		return Retirement{true, r.Epoch}
+	}
+	return Retirement{}
+}
 
 // isCheckWaived reports whether an operator has accepted the directory name beside data whose owner is unknown.
 func (r *Request) isCheckWaived(name string) bool {
@@ -172,7 +180,7 @@ func (a *assigner) hasKey(d *directory, r *Request) bool {
 // assign gives d to the instance of r.
 func (a *assigner) assign(r *Request, d *directory) *assignment {
 	assigned := &assignment{name: d.name, isOwned: a.hasKey(d, r), formerPort: d.port, decision: r.DirectoryDecision, identity: Identity{
-		Cluster: a.Cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Machine: a.MachineName, Port: r.Port, ID: r.ID, IsRetired: r.IsRetired,
+		Cluster: a.Cluster, Service: r.Service, UID: r.UID, ReplacementNumber: r.ReplacementNumber, Machine: a.MachineName, Port: r.Port, ID: r.ID, Retirement: r.getRetirement(),
 	}}
 	if key, isLabeled := a.getKey(d); isLabeled {
 		former := slices.DeleteFunc(append(slices.Clone(d.identity.FormerUIDs), key.uid), func(uid region.InstanceUID) bool { return uid == r.UID })

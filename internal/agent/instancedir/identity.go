@@ -40,10 +40,17 @@ type Identity struct {
 	ID      string `json:"id,omitempty"`
 	// IsSuperseded says that another directory has been created for Port since that launch.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
-	// IsRetired is Request.IsRetired, and outlasts the row.
-	IsRetired bool `json:"is_retired,omitempty"`
+	// Retirement is that of the instance's row, and outlasts it.
+	Retirement Retirement `json:"retirement,omitzero"`
 	// FormerUIDs have had the directory before, newest last.
 	FormerUIDs []region.InstanceUID `json:"former_uids,omitempty"`
+}
+
+// Retirement says that an operator has ended an instance, so that its data is not that of a later one.
+type Retirement struct {
+	IsRetired bool `json:"is_retired"`
+	// Epoch is that of a plan which says so. lumen recover may lose that plan.
+	Epoch region.Epoch `json:"epoch"`
 }
 
 type storedIdentity struct {

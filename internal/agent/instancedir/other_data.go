@@ -62,7 +62,7 @@ func (a *assigner) mayBeOwn(r *Request, d *directory) bool {
 	if machine := a.Records.FindMachine(r.Service, key.uid); machine != "" { // this host may be declared under two names
 		return r.IsFirstPlacement && strings.EqualFold(machine, d.identity.Machine)
 	}
-	return !d.identity.IsRetired || r.IsRestored || !a.Records.HasIssuedUID(r.Service, key.uid)
+	return d.identity.Retirement != Retirement{true, r.Epoch} || r.IsRestored
 }
 
 // refuseEmptyDirectory returns nil without directories.

@@ -46,7 +46,7 @@ func (u *update) findDirectory(name string) *directory {
 	return u.directories[slices.IndexFunc(u.directories, func(d *directory) bool { return d.name == name })]
 }
 
-// findEarlyIdentity returns what the directory of r must get without a launch: its first identity, or a change of IsRetired.
+// findEarlyIdentity returns what the directory of r must get without a launch: its first identity, or a change of its Retirement.
 func (u *update) findEarlyIdentity(r Request, assigned *assignment) (identity Identity, isDue bool) {
 	identity = assigned.identity
 	if !assigned.isOwned {
@@ -54,8 +54,8 @@ func (u *update) findEarlyIdentity(r Request, assigned *assignment) (identity Id
 	}
 	if stored := u.findDirectory(assigned.name).identity; stored != nil {
 		identity = *stored
-		identity.IsRetired = r.IsRetired
-		return identity, stored.IsRetired != r.IsRetired && len(assigned.otherNames) == 0
+		identity.Retirement = r.getRetirement()
+		return identity, stored.Retirement != identity.Retirement && len(assigned.otherNames) == 0
 	}
 	identity.Port = assigned.formerPort
 	return identity, assigned.refusal == nil || !assigned.isEmpty

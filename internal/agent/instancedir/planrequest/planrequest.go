@@ -18,6 +18,7 @@ func New(compiled *plan.Plan, id region.InstanceID) instancedir.Request {
 	r := instancedir.Request{
 		Instance: id, Service: strings.ToLower(service.Name), UID: compiled.GetUID(id), ReplacementNumber: id.ReplacementNumber(), Port: row.Port,
 		IsLabeled: compiled.HasUIDs() && service.Type != manifest.TypeGated, IsRemoved: row.IsRemoved, MayHaveData: service.MayHaveData(),
+		Epoch: compiled.BaseGeneration.Epoch(),
 	}
 	if id.IsReplacement() {
 		r.OwnsUnlabeled = true
