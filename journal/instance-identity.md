@@ -94,7 +94,7 @@ The rule is now the inverse (`other_data.go`): all data of the service may be th
 | Also a removal that keeps the machine and adds no instance | `plans/73` failed: a manifest that exchanges a machine, and a later move there, needed a decision that `b72c9077` did not. |
 | A list in the plan of the UIDs that ended without a decision | Not built. It grows with each removed machine, on every agent. |
 | Also a removal that keeps the machine and restores no UID | The property test found an instance that got a second UID at a rename, was removed with that, and got its first back in a later rollback. |
-| **Also a removal that keeps the machine, except for an instance that has been removed itself** | Only such an instance can have had a later UID. The plan marks the rows as retired, and the agent copies that to the identity, which outlasts the row but not its epoch: a recovery may lose the removal. |
+| **The same, except for an instance that has been removed itself** | Only such an instance can have had a later UID. One that gets a new UID at an undeclared rename can still start beside data that was retired under an earlier one, which the property test accepts. The plan marks the rows as retired, and the agent copies that to the identity, which outlasts the row but not its epoch: a recovery may lose the removal. |
 
 The price is one decision where a sibling moved away and was removed after the reuse of its row, or was removed before the upgrade, or while its agent was down until that reuse.
 Keeping those rows failed `TestIDsAreReusedWhileAnAgentIsDown`.

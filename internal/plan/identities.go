@@ -136,7 +136,8 @@ func (p *Plan) FindDeclaredUID(service region.ServiceID, uid region.InstanceUID)
 	return 0, false
 }
 
-// IsRetired reports whether a change has removed the instance of a row and kept its machine. A removed machine may return under another name.
+// IsRetired reports whether a change has ended the instance of a row. It has not if it also removes the machine, which may return under
+// another name, or restores a UID of the service that was not retired, which may be the same instance.
 func (p *Plan) IsRetired(id region.InstanceID) bool { return p.identities.isRetired[id] }
 
 // IsRestored reports whether a declared instance with data has ever been removed. It may have had another UID meanwhile.
@@ -259,13 +260,16 @@ func (s *Successor) assignSeries() {
 // markRemovedRows needs the derived fields of the next plan. A manifest prefers the rows of a placement that are not superseded.
 func (s *Successor) markRemovedRows() {
 	active, p := s.active, s.next
-	t := &p.identities
+	t, restoresUID := &p.identities, map[region.ServiceID]bool{}
 	for _, id := range ListAddedInstances(active, p) {
 		others := p.ListOtherPlacements(id)
 		isNew := p.IsFirstPlacement(id) && !p.HasSameInstance(active, id)
 		continuesUnrestored := slices.ContainsFunc(others, func(other region.InstanceID) bool { return active.IsDeclared(other) && !active.IsRestored(other) })
 		if !isNew && !continuesUnrestored && p.GetService(id).MayHaveData() {
 			t.isRestored[id] = true
+		}
+		if !isNew && !t.isRetired[id] && !slices.ContainsFunc(others, active.IsDeclared) {
+			restoresUID[p.Instances[id].Service] = true
 		}
 		delete(t.isSuperseded, id)
 		delete(t.isVacated, id)
@@ -283,7 +287,7 @@ func (s *Successor) markRemovedRows() {
 		if !p.Services[row.Service].MayHaveData() {
 			continue
 		}
-		if !t.isVacated[removed] && !p.Machines[row.Machine].IsRemoved {
+		if !t.isVacated[removed] && !restoresUID[row.Service] && !p.Machines[row.Machine].IsRemoved {
 			for _, id := range append(p.ListOtherPlacements(removed), removed) {
 				t.isRetired[id] = true
 			}

@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"lumen.example/lumen.git/internal/agent/instancedir"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/plan"
 )
@@ -34,10 +35,12 @@ type operatorModel struct {
 	tokensByUID map[region.InstanceUID]string
 	addedCount  int
 	// mayRefuse is set once the plan may lack the owner of a directory.
-	mayRefuse bool
+	mayRefuse           bool
+	hasUndeclaredRename bool
 	// retirementHosts has, by token, the host from which a change of its own has removed the instance.
 	retirementHosts map[string]int
-	wasRemoved      map[string]bool // by token
+	// wasRemoved is by token, and wasRetired has those that a step "remove" has removed.
+	wasRemoved, wasRetired map[string]bool
 }
 
 type operatorIntent struct {
@@ -128,7 +131,7 @@ func (m *operatorModel) hasUnexplainedData(d database) bool {
 func (m *operatorModel) renameWithoutDeclaration(host int) {
 	m.recordMoves()
 	databases := m.listDatabases()
-	if m.mayRefuse, m.omitsRenamedFrom = true, true; rapid.Bool().Draw(m.random, "two changes") && !m.isLegacy {
+	if m.mayRefuse, m.hasUndeclaredRename, m.omitsRenamedFrom = true, true, true; rapid.Bool().Draw(m.random, "two changes") && !m.isLegacy {
 		others := slices.DeleteFunc(m.listDatabases(), func(d database) bool { return d.host == host })
 		m.isAbsent[host] = true
 		m.commit(others, m.declare(others))
@@ -154,6 +157,12 @@ func (m *operatorModel) checkLaunch(token string, started launch) {
 		m.t.Fatalf("the launch of %s is refused: %v", token, started.refusal)
 	}
 	key := fmt.Sprint(token, " ", started.host)
+	if name := m.directories[key]; name != started.name && m.wasRetired[token] && m.hasUndeclaredRename {
+		// The operator has given up that data, and nothing links its UID to the one that the instance got at the rename.
+		if identity, _ := instancedir.ReadIdentity(filepath.Join(m.getHostDirectory(started.host), name)); identity != nil && identity.Retirement.IsRetired {
+			delete(m.directories, key)
+		}
+	}
 	content, err := os.ReadFile(m.getDataFile(started))
 	if name, hasData := m.directories[key]; err != nil || hasData && name != started.name || len(content) > 0 && string(content) != token {
 		m.t.Fatalf("%s starts in %s of m%d with the data of %q (%v); its own is in %q", token, started.name, started.host, content, err, name)
@@ -200,7 +209,7 @@ func (m *operatorModel) takeStep() {
 	}).Draw(m.random, "step"); step {
 	case "move":
 		databases[index] = m.drawPlacement(databases, databases[index], false)
-		m.refusesUnrecorded = m.mayRefuse
+		m.refusesUnrecorded = m.hasUndeclaredRename
 		err := m.tryMove(index, databases[index].formatPlacement(), "")
 		m.refusesUnrecorded = false
 		m.commit(databases, err)
@@ -223,6 +232,7 @@ func (m *operatorModel) takeStep() {
 			if m.getActive().HasUIDs() && !m.isDown[databases[index].host] {
 				m.retirementHosts[databases[index].token] = databases[index].host
 			}
+			m.wasRetired[databases[index].token] = true
 			databases = slices.Delete(databases, index, index+1)
 		}
 		m.commit(databases, m.declare(databases))
@@ -274,7 +284,8 @@ func TestEveryInstanceFindsItsOwnData(t *testing.T) {
 		h := &planHistory{t: random, root: t.TempDir(), reclaimsRows: true, isLegacy: rapid.Bool().Draw(random, "legacy"), usesRenamedFrom: rapid.Bool().Draw(random, "renamed_from")}
 		m := &operatorModel{
 			planHistory: h, random: random, usesIDs: !h.isLegacy && rapid.Bool().Draw(random, "ids"),
-			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{}, retirementHosts: map[string]int{}, wasRemoved: map[string]bool{},
+			directories: map[string]string{}, tokensByUID: map[region.InstanceUID]string{}, retirementHosts: map[string]int{},
+			wasRemoved: map[string]bool{}, wasRetired: map[string]bool{},
 		}
 		databases := []database{{"a", 0, 1}, {"b", 1, 1}, {"c", 1, 2}}
 		m.commit(databases, m.declare(databases))

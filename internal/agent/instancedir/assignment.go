@@ -334,7 +334,7 @@ func (a *assigner) takeOverByPort(r *Request) {
 		if d.port != r.Port {
 			return false
 		} else if d.identity == nil {
-			return !hasRival || !a.hasData(d.name)
+			return !hasRival && (!r.IsRestored || d.name == r.DefaultName) || !a.hasData(d.name)
 		}
 		return !d.identity.IsSuperseded && !r.IsRestored && (r.ID == "" || d.identity.ID == "")
 	})
