@@ -87,6 +87,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Controls as ledger state](controls.md)
 - [Who owns a machine after a handover](handover.md)
 - [Starts that another supervisor makes](gated-starts.md)
+- [The identity of pods and other callers](caller-identity.md)
 - [Opening gates within the budgets](automatic-handover.md)
 - [Holding what went down in standby](downtime-holds.md)
 - [Recording a real recovery](recovery-recording.md)

@@ -34,6 +34,7 @@ accepted whatever it names: it cannot be from an earlier boot.
 
 ## Callers behind the open gate
 
+[Stored identities](caller-identity.md) have since replaced this search.
 A caller was first tied to one row when it called. Pods move before the plan follows, and a deleted pod reports no exit, so rows kept dead callers while live ones had none.
 
 | option | result |

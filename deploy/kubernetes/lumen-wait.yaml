@@ -33,9 +33,29 @@ spec:
       expression: >-
         object.metadata.?annotations['lumen.example/service'].orValue(
         variables.workload + (request.namespace == 'default' ? '' : '.' + request.namespace))
-    # In a rollout, the revision selects the pod's own readiness probe.
-    - name: revision
-      expression: "object.metadata.?labels['controller-revision-hash'].orValue(variables.hashSuffix.substring(1))"
+    # The plan has this kind too, so a workload of another kind with the same name gets none of its instances.
+    - name: ownerKind
+      expression: >-
+        object.metadata.?annotations['lumen.example/service'].hasValue() ? '' : size(variables.owners) == 0 ? 'Pod' : variables.owners[0].kind
+    # The pod is judged by its own probes, in JSON. CEL has no encoder. The agent cannot run an exec probe, so that becomes {}.
+    - name: containerLists
+      expression: >-
+        [dyn(object.spec.containers), dyn(object.spec.?initContainers.orValue([]))].map(containers, '[' + containers.map(c,
+          '{"ports":[' + c.?ports.orValue([]).map(p, '{"name":%s,"containerPort":%d,"protocol":%s}'.format(
+            [strings.quote(p.?name.orValue('')), p.containerPort, strings.quote(p.?protocol.orValue(''))])).join(',') + ']' +
+          ['readinessProbe', 'startupProbe'].filter(kind, kind in c).map(kind, ',"%s":{%s}'.format([kind, (
+            ['initialDelaySeconds', 'timeoutSeconds', 'periodSeconds', 'successThreshold', 'failureThreshold'].filter(key, key in c[kind]).map(key,
+              '"%s":%d'.format([key, c[kind][key]])) +
+            ['httpGet', 'tcpSocket', 'grpc'].filter(action, action in c[kind]).map(action, '"%s":{%s"httpHeaders":[%s]}'.format([action,
+              ['port', 'host', 'path', 'scheme', 'service'].filter(key, key in c[kind][action]).map(key, '"%s":%s,'.format([key,
+                type(c[kind][action][key]) == string ? strings.quote(c[kind][action][key]) : string(c[kind][action][key])])).join(),
+              c[kind][action].?httpHeaders.orValue([]).map(header, '{"name":%s,"value":%s}'.format(
+                [strings.quote(header.name), strings.quote(header.?value.orValue(''))])).join(',')]))).join(',')])).join() +
+          '}').join(',') + ']')
+    - name: probes
+      expression: >-
+        '{"hostNetwork":%s,"containers":%s,"initContainers":%s}'.format(
+        [object.spec.?hostNetwork.orValue(false), variables.containerLists[0], variables.containerLists[1]])
     # A pod gets only an instance with one of its host ports, unless their list is too long for a call.
     - name: hostPorts
       expression: >-
@@ -46,7 +66,7 @@ spec:
   mutations:
     # The container runs the node's static binary in the pod's own image, so a recovery pulls no further image.
     # Group 0 may use the agent's socket, and leave a notice for an absent agent. With the resources of the first
-    # container, the pod keeps its QoS class and its use of a quota.
+    # container, the pod keeps its QoS class and its use of a quota. The kubelet reads $$ in a variable as $.
     - patchType: JSONPatch
       jsonPatch:
         expression: >-
@@ -64,10 +84,13 @@ spec:
               command: ['/.lumen/lumend', 'wait', '--wait-directory=/.lumen/run', '--id=$(LUMEN_POD)',
                 '--port=' + (variables.hostPorts.matches('^[0-9]+$') ? variables.hostPorts : '0'), '--address=$(LUMEN_POD_IP)', variables.service],
               env: [
-                Object.spec.initContainers.env{name: 'LUMEN_REVISION', value: variables.revision},
+                Object.spec.initContainers.env{name: 'LUMEN_OWNER_KIND', value: variables.ownerKind},
+                Object.spec.initContainers.env{name: 'LUMEN_POD_PROBES', value: size(bytes(variables.probes)) <= 4096 ? variables.probes.replace('$', '$$') : ''},
                 Object.spec.initContainers.env{name: 'LUMEN_HOST_PORTS', value: size(variables.hostPorts) <= 4096 ? variables.hostPorts : ''},
                 Object.spec.initContainers.env{name: 'LUMEN_POD', valueFrom: Object.spec.initContainers.env.valueFrom{
                   fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.name'}}},
+                Object.spec.initContainers.env{name: 'LUMEN_POD_UID', valueFrom: Object.spec.initContainers.env.valueFrom{
+                  fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'metadata.uid'}}},
                 Object.spec.initContainers.env{name: 'LUMEN_POD_IP', valueFrom: Object.spec.initContainers.env.valueFrom{
                   fieldRef: Object.spec.initContainers.env.valueFrom.fieldRef{fieldPath: 'status.podIP'}}}],
               securityContext: Object.spec.initContainers.securityContext{

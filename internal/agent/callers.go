@@ -91,18 +91,15 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 		} else if err != nil {
 			return err
 		}
-		// A stored notice may be of an earlier boot.
-		if call.HasPassed && !p.gate.isOpen.Load() && !wait.IsGateOpen(p.WaitDirectory, p.BootID) {
+		record, isDeleted := p.identifyCaller(call.Request)
+		// A stored notice may be of an earlier boot, or of a pod that has been deleted since.
+		if call.HasPassed && (isDeleted || !p.gate.isOpen.Load() && !wait.IsGateOpen(p.WaitDirectory, p.BootID)) {
 			go call.AwaitEnd(ctx)
 			continue
 		}
-		event := callEvent{caller: &Caller{Service: call.Service, ID: call.ID, Port: call.Port, HostPorts: manifest.HostPorts(call.HostPorts)}, request: call.Request}
-		event.process = &supervisor.Caller{Release: call.Release, CallerRecord: supervisor.CallerRecord{
-			Service: call.Service, ID: call.ID, Address: call.Address, Port: call.Port, HostPorts: event.caller.HostPorts, Revision: call.Revision,
-		}}
-		event.process.PodCgroup = supervisor.FindPodCgroup(call.PID)
-		if call.Namespace.IsSeparate(p.BootID) {
-			event.process.Sandbox = supervisor.FindSandbox(call.Namespace.Inode)
+		event := callEvent{
+			caller:  &Caller{Service: call.Service, ID: call.ID, Port: call.Port, HostPorts: record.HostPorts, OwnerKind: call.OwnerKind},
+			request: call.Request, process: &supervisor.Caller{Release: call.Release, CallerRecord: record},
 		}
 		if call.HasCommand && !call.HasPassed && !p.gate.isOpen.Load() {
 			if err := event.process.TrackProcess(call.PID); err != nil {
@@ -115,6 +112,29 @@ func (p *process) serveCalls(ctx context.Context, events chan<- callEvent) error
 			send(callEvent{caller: event.caller, hasEnded: true})
 		}()
 	}
+}
+
+// identifyCaller finds what will show the end of a caller.
+func (p *process) identifyCaller(request wait.Request) (record supervisor.CallerRecord, isDeleted bool) {
+	record = supervisor.CallerRecord{
+		Service: request.Service, ID: request.ID, Address: request.Address, Port: request.Port, HostPorts: manifest.HostPorts(request.HostPorts),
+		UID: request.UID, OwnerKind: request.OwnerKind, Probes: request.Probes, Revision: request.Revision,
+	}
+	hasPodCgroups := false
+	if request.UID != "" {
+		record.Cgroup, hasPodCgroups = supervisor.FindPodCgroup(request.UID)
+	}
+	if record.Cgroup == "" && request.Namespace.IsSeparate(p.BootID) {
+		record.Sandbox = supervisor.FindSandbox(request.Namespace.Inode)
+	}
+	switch process := (supervisor.Process{PID: request.Process.PID, StartTicks: request.Process.StartTicks}); {
+	case !request.Process.IsLocal(p.BootID):
+	case request.HasCommand:
+		record.Process = process
+	case process.PID != 1: // systemd holds the sockets of any unit
+		record.Parent = process
+	}
+	return record, hasPodCgroups && record.Cgroup == ""
 }
 
 // maintainWaitDirectory keeps a marker of the open gate where the callers can read it. It returns once the socket must be created again.

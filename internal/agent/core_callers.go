@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ type Caller struct {
 	Service, ID string
 	Port        uint16 // if set, only an instance with this port or none fits
 	HostPorts   manifest.HostPorts
+	OwnerKind   string
 
 	instance region.InstanceID
 	isBound  bool
@@ -122,7 +124,7 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		if _, isListed := callable[caller.Service]; !isListed {
 			callable[caller.Service] = c.listCallableInstances(caller.Service)
 		}
-		caller.isBound = caller.isBound && (c.grants[caller.instance].Phase.IsOpen() || slices.Contains(callable[caller.Service], caller.instance) && c.fitsPort(caller, caller.instance))
+		caller.isBound = caller.isBound && (c.grants[caller.instance].Phase.IsOpen() || slices.Contains(callable[caller.Service], caller.instance) && c.fitsInstance(caller, caller.instance))
 		if !caller.isBound && !c.isDuplicate(index) {
 			caller.instance, caller.isBound = c.chooseInstance(caller, callable[caller.Service])
 			caller.handledGeneration = 0
@@ -130,7 +132,7 @@ func (c *Core) bindCallers() (repeats []RepeatedCall) {
 		if local := c.grants[caller.instance]; caller.isBound && local.Phase.IsOpen() && caller.handledGeneration != local.Generation {
 			c.handleCaller(local.Grant)
 			// A join is a start, which the present plan must allow.
-			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.fitsPort(caller, caller.instance) &&
+			mayStart := slices.Contains(callable[caller.Service], caller.instance) && c.fitsInstance(caller, caller.instance) &&
 				c.config.Plan.Services[c.config.Plan.GetServiceID(caller.instance)].Admission == plan.Admitted
 			repeats = append(repeats, RepeatedCall{local.Grant, caller, mayStart && local.stoppedGeneration != local.Generation && local.preemptedGeneration != local.Generation})
 		}
@@ -152,9 +154,17 @@ func (c *Core) rebindAddedCallers(callable map[string][]region.InstanceID) {
 	}
 }
 
-func (c *Core) fitsPort(caller *Caller, id region.InstanceID) bool {
+func (c *Core) fitsInstance(caller *Caller, id region.InstanceID) bool {
 	port := c.config.Plan.GetInstance(id.Original()).Port
-	return manifest.FitsCallerPort(port, caller.Port) && caller.HostPorts.FitsPort(port)
+	return manifest.FitsCallerPort(port, caller.Port) && caller.HostPorts.FitsPort(port) && c.getService(id).FitsOwnerKind(caller.OwnerKind)
+}
+
+// formatCalledService gives the pod of a namesake a name that no service has, so that the ledger adds no instance for it.
+func (c *Core) formatCalledService(caller *Caller) string {
+	if id, isDeclared := c.config.Plan.FindService(caller.Service); isDeclared && !c.config.Plan.Services[id].FitsOwnerKind(caller.OwnerKind) {
+		return fmt.Sprintf("%.*s", ledger.MaxCallerNameLength, caller.OwnerKind+"/"+caller.Service)
+	}
+	return caller.Service
 }
 
 // isDuplicate reports whether an earlier caller that still waits has the same service and ID.
@@ -172,7 +182,7 @@ func (c *Core) chooseInstance(caller *Caller, callable []region.InstanceID) (reg
 		return grant.Instance, c.GetCaller(grant.Instance) == nil
 	}
 	candidates := slices.DeleteFunc(slices.Clone(callable), func(id region.InstanceID) bool {
-		return !c.fitsPort(caller, id) || c.GetCaller(id) != nil || c.grants[id].Phase.IsOpen() && c.callers.ids[id] != ""
+		return !c.fitsInstance(caller, id) || c.GetCaller(id) != nil || c.grants[id].Phase.IsOpen() && c.callers.ids[id] != ""
 	})
 	if len(candidates) == 0 {
 		return 0, false
@@ -202,7 +212,7 @@ func (c *Core) listCallers() (callers ledger.Callers) {
 		if caller.isBound {
 			callers.Instances = append(callers.Instances, caller.instance)
 		} else if !c.isDuplicate(index) {
-			callers.Unplanned = append(callers.Unplanned, ledger.UnplannedCaller{Service: caller.Service, ID: caller.ID, Port: caller.Port})
+			callers.Unplanned = append(callers.Unplanned, ledger.UnplannedCaller{Service: c.formatCalledService(caller), ID: caller.ID, Port: caller.Port})
 		}
 	}
 	callers.Unplanned = c.selectUnplannedCallers(callers.Unplanned)

@@ -232,3 +232,17 @@ func TestCallerPrefersAFreeDeclaredInstanceToAnAddedOne(t *testing.T) {
 		}
 	}
 }
+
+// P1, P5
+func TestPodOfANamesakeGetsNoInstance(t *testing.T) {
+	a := newGatedAgent(t)
+	a.getService(app).OwnerKind = "StatefulSet"
+	a.addCaller("namesake").OwnerKind = "ReplicaSet"
+	own := a.addCaller("own")
+	own.OwnerKind = "StatefulSet"
+	a.Flush(a.now)
+	actual := a.callers.getUnacknowledged()
+	if len(actual.Instances) != 1 || a.GetCaller(app) != own || !slices.Equal(actual.Unplanned, []ledger.UnplannedCaller{{Service: "ReplicaSet/App", ID: "namesake"}}) {
+		t.Fatalf("reported callers = %v, expected one instance, and the namesake as the caller of an unknown service", actual)
+	}
+}

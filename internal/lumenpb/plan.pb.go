@@ -972,6 +972,7 @@ type PlanService struct {
 	LaunchChangeCount   uint32                 `protobuf:"varint,31,opt,name=launch_change_count,json=launchChangeCount,proto3" json:"launch_change_count,omitempty"`
 	HasExecProbe        bool                   `protobuf:"varint,100,opt,name=has_exec_probe,json=hasExecProbe,proto3" json:"has_exec_probe,omitempty"`
 	ProbePort           uint32                 `protobuf:"varint,101,opt,name=probe_port,json=probePort,proto3" json:"probe_port,omitempty"`
+	OwnerKind           string                 `protobuf:"bytes,102,opt,name=owner_kind,json=ownerKind,proto3" json:"owner_kind,omitempty"`
 	MayIgnorePreemption bool                   `protobuf:"varint,140,opt,name=may_ignore_preemption,json=mayIgnorePreemption,proto3" json:"may_ignore_preemption,omitempty"`
 	Prepare             *PlanPreparation       `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	ReclaimedCount      uint32                 `protobuf:"varint,211,opt,name=reclaimed_count,json=reclaimedCount,proto3" json:"reclaimed_count,omitempty"`
@@ -1161,6 +1162,13 @@ func (x *PlanService) GetProbePort() uint32 {
 		return x.ProbePort
 	}
 	return 0
+}
+
+func (x *PlanService) GetOwnerKind() string {
+	if x != nil {
+		return x.OwnerKind
+	}
+	return ""
 }
 
 func (x *PlanService) GetMayIgnorePreemption() bool {
@@ -1491,7 +1499,7 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\vspare_slots\x18\t \x03(\rR\n" +
 	"spareSlots\x12.\n" +
 	"\x13first_issue_indexes\x18\n" +
-	" \x03(\x04R\x11firstIssueIndexes\"\xcd\a\n" +
+	" \x03(\x04R\x11firstIssueIndexes\"\xec\a\n" +
 	"\vPlanService\x12\x1c\n" +
 	"\tadmission\x18\x01 \x01(\rR\tadmission\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1b\n" +
@@ -1517,7 +1525,9 @@ const file_lumen_v1_plan_proto_rawDesc = "" +
 	"\x13launch_change_count\x18\x1f \x01(\rR\x11launchChangeCount\x12$\n" +
 	"\x0ehas_exec_probe\x18d \x01(\bR\fhasExecProbe\x12\x1d\n" +
 	"\n" +
-	"probe_port\x18e \x01(\rR\tprobePort\x123\n" +
+	"probe_port\x18e \x01(\rR\tprobePort\x12\x1d\n" +
+	"\n" +
+	"owner_kind\x18f \x01(\tR\townerKind\x123\n" +
 	"\x15may_ignore_preemption\x18\x8c\x01 \x01(\bR\x13mayIgnorePreemption\x124\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x19.lumen.v1.PlanPreparationR\aprepare\x12(\n" +
 	"\x0freclaimed_count\x18\xd3\x01 \x01(\rR\x0ereclaimedCount\"q\n" +

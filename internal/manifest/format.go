@@ -79,6 +79,9 @@ func (m *Manifest) formatService(service *Service) string {
 	if service.Supervisor != "" {
 		fields.add("supervisor", input.FormatString(service.Supervisor))
 	}
+	if service.OwnerKind != "" {
+		fields.add("owner_kind", input.FormatString(service.OwnerKind))
+	}
 	fields.add("env", formatEnvironment(service.Launch.Env))
 	if user := service.Launch.User; user != "" {
 		fields.add("user", input.FormatString(user))
@@ -137,6 +140,7 @@ func formatProbe(probe Probe) string {
 	fields.addDuration("interval", cmp.Or(probe.Interval, defaults.Interval), defaults.Interval)
 	fields.addInteger("failure_threshold", cmp.Or(probe.FailureThreshold, defaults.FailureThreshold), defaults.FailureThreshold)
 	probe.addFields(&fields)
+	fields.addUnlessDefault("from_pod", strconv.FormatBool(probe.IsFromPod), "false")
 	var revisions fieldList
 	for _, name := range slices.Sorted(maps.Keys(probe.Revisions)) {
 		revisions.add(input.FormatString(name), cmp.Or(formatProbe(probe.Revisions[name]), "{}"))

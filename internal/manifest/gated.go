@@ -9,11 +9,14 @@ import (
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-// RevisionVariable is the environment variable of lumen wait that names the revision of its pod. An earlier release would refuse a flag.
-const RevisionVariable = "LUMEN_REVISION"
-
-// HostPortsVariable is the environment variable of lumen wait with the HostPorts of its pod.
-const HostPortsVariable = "LUMEN_HOST_PORTS"
+// The admission policy describes a pod to lumen wait in these environment variables. An earlier release would refuse a flag.
+const (
+	PodUIDVariable    = "LUMEN_POD_UID"
+	OwnerKindVariable = "LUMEN_OWNER_KIND" // empty if the pod names its service
+	PodProbesVariable = "LUMEN_POD_PROBES" // a podprobe.Pod
+	HostPortsVariable = "LUMEN_HOST_PORTS" // a HostPorts
+	RevisionVariable  = "LUMEN_REVISION"   // only the policy of the third release sets it
+)
 
 // HostPorts lists the TCP host ports of a pod, separated by spaces. It is empty if they are unknown.
 type HostPorts string
@@ -21,6 +24,21 @@ type HostPorts string
 // FitsPort is FitsCallerPort for a caller with these ports.
 func (p HostPorts) FitsPort(declaredPort uint16) bool {
 	return p == "" || declaredPort == 0 || slices.Contains(strings.Fields(string(p)), strconv.Itoa(int(declaredPort)))
+}
+
+// FitsOwnerKind is false for a pod of another workload with the service's name. callerKind is its OwnerKindVariable.
+func (p *Policy) FitsOwnerKind(callerKind string) bool {
+	return p.OwnerKind == "" || callerKind == "" || strings.EqualFold(p.OwnerKind, callerKind)
+}
+
+func parseOwnerKind(value input.Value, defaultKind string) string {
+	if !value.IsSet() {
+		return defaultKind
+	}
+	if !input.IsValidName(value.ParseText()) {
+		value.ReportInvalid("the kind of a Kubernetes object, such as StatefulSet")
+	}
+	return value.ParseText()
 }
 
 // SelectRevision returns the probe of a caller with the given revision.
@@ -41,6 +59,9 @@ func (l *loader) readGated(service *Service, record input.Record, names *input.N
 		l.readSupervisor(service, value, names)
 	}
 	if service.Type != TypeGated {
+		if value := record.Get("owner_kind"); value.IsSet() {
+			value.Reportf("service %.80q has owner_kind, which needs type: gated", service.Name)
+		}
 		return
 	}
 	if len(service.Launch.Command) > 0 {

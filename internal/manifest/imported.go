@@ -3,6 +3,8 @@ package manifest
 import (
 	"fmt"
 	"net/netip"
+
+	"lumen.example/lumen.git/internal/base/column"
 )
 
 // Import is what another tool's files declare, and what of them could not be translated exactly.
@@ -100,6 +102,13 @@ func (i *Import) AddService(name string, position Position) *ImportedService {
 	service := &ImportedService{Name: name, Policy: NewPolicy(), Launch: Launch{Probe: NewProbe(ProbeDefault)}, ReplicaCount: 1, Position: position}
 	i.Services = append(i.Services, service)
 	return service
+}
+
+// ListPreviousPlacements takes a service of Previous.
+func (i *Import) ListPreviousPlacements(former *Service) []Placement {
+	return column.Map(former.Instances, func(instance Instance) Placement {
+		return Placement{Machine: i.Previous.Machines[instance.Machine].Name, Port: instance.Port}
+	})
 }
 
 // AddNotef records a note.

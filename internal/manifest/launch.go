@@ -12,7 +12,7 @@ import (
 var (
 	probeKinds        = []string{string(ProbeTCP), string(ProbeHTTP), string(ProbeGRPC), string(ProbeExec), string(ProbeNotify), string(ProbeRunning)}
 	probeOptionKeys   = slices.Concat(networkOptionKeys, []string{"timeout", "interval", "failure_threshold", "also"})
-	probeKeys         = slices.Concat(probeKinds, probeOptionKeys, []string{"revisions"})
+	probeKeys         = slices.Concat(probeKinds, probeOptionKeys, []string{"from_pod", "revisions"})
 	revisionProbeKeys = slices.Concat(networkKinds, probeOptionKeys)
 	booleanNames      = []string{"false", "true"}
 )
@@ -105,6 +105,7 @@ func parseProbe(value input.Value, keys []string, isTCPByDefault bool) Probe {
 	probe.Timeout = parsePositiveDuration(record.Get("timeout"), probe.Timeout)
 	probe.Interval = parsePositiveDuration(record.Get("interval"), probe.Interval)
 	probe.FailureThreshold = record.Get("failure_threshold").ParseInteger(1, input.MaxCount, probe.FailureThreshold)
+	probe.IsFromPod = record.Get("from_pod").ParseChoice(booleanNames, 0) == 1
 	record.Get("revisions").ParseEntries(func(name, entry input.Value) {
 		if !name.IsSet() {
 			name.Reportf("a name in revisions is empty; expected REVISION: PROBE")

@@ -119,6 +119,7 @@ type Policy struct {
 	StartTogether      StartTogether
 	Replace            ReplacePolicy
 	Prepare            Preparation `json:",omitzero"`
+	OwnerKind          string      `json:",omitempty"` // see FitsOwnerKind
 }
 
 // NewPolicy returns the defaults of a service with one instance.
@@ -223,7 +224,9 @@ type Probe struct {
 	Interval         time.Duration `json:"interval_ns"`
 	FailureThreshold int           `json:"failure_threshold"`
 	NetworkOptions
-	// Revisions has the probes that replace this one for gated callers, by the value of their RevisionVariable.
+	// IsFromPod makes this the probe only of a gated pod that passes none to lumen wait. A unit gets the default one.
+	IsFromPod bool `json:"from_pod,omitempty"`
+	// Revisions is what the third release imported: the probes of its pods, by the value of their RevisionVariable.
 	Revisions map[string]Probe `json:"revisions,omitempty"`
 }
 

@@ -40,6 +40,9 @@ func (m *merger) mergeServices() *input.NameIndex {
 			m.limitRunWatts(service, merged.record)
 		}
 		service.Policy, service.Launch = parsePolicy(merged.record, service.Policy), overrideLaunch(service.Launch, merged.record)
+		if service.Type != TypeGated {
+			service.Launch.Probe.IsFromPod, service.OwnerKind = false, ""
+		}
 		if merged.imported != nil && merged.imported.Type == TypeGated && !merged.isSeparate {
 			mapProbePorts(service, merged)
 		}
@@ -142,7 +145,12 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 	}
 	isSupervised := !hasCommand && (declaredType.IsKeyword(serviceTypeNames[TypeGated]) || declaredType.IsKeyword(serviceTypeNames[TypeExternal]))
 	if isSupervised && m.mayHavePodAtInstance(service, merged.imported) {
-		return
+		// An external instance never calls lumen wait, so nothing tells a unit from a pod that is not static.
+		if declaredType.IsKeyword(serviceTypeNames[TypeGated]) || merged.imported.Type != TypeGated || merged.entry.Get("probe").IsSet() {
+			return
+		} else if m.imported.Previous == nil {
+			declaredType.Reportf("external service %.80q cannot be told from the workload with that name; give it a probe, or rename one of them", service.Name)
+		}
 	}
 	service.Replace, merged.isSeparate = ReplaceNever, true
 	if !merged.imported.Type.HasOtherSupervisor() { // an entity of a catalog, which has nothing else from its pods
@@ -153,7 +161,7 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 	}
 	m.imported.SetAsidef(service.Position, "%s gets no supervisor, probe or replace from its workload or service_defaults, because %s declares another service with that name",
 		service.Name, m.position.File)
-	service.Launch.Probe = NewProbe(ProbeDefault)
+	service.Launch.Probe, service.OwnerKind = NewProbe(ProbeDefault), ""
 	for _, key := range []string{"supervisor", "probe", "replace"} {
 		if !merged.entry.Get(key).IsSet() {
 			merged.record = merged.record.WithoutKey(key)
@@ -161,8 +169,8 @@ func (m *merger) separateFromWorkload(service *Service, merged *mergedService) {
 	}
 }
 
-// mayHavePodAtInstance is false only if imported has pods, and none is on the machine of an instance of service. In doubt the entry
-// keeps their probe, since a wrong probe only delays it, and a missing one would list a pod that does not serve.
+// mayHavePodAtInstance is false only if imported has pods, and none is on the machine of an instance of service. A gated entry
+// then keeps their probe, which applies to no unit.
 func (m *merger) mayHavePodAtInstance(service *Service, imported *ImportedService) bool {
 	hasInstance := map[string]bool{}
 	for _, instance := range service.Instances {

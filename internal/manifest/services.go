@@ -11,7 +11,7 @@ import (
 var serviceKeys = []string{
 	"name", "depends_on", "min_ready", "priority", "start_watts", "run_watts", "warmup", "start_estimate",
 	"start_timeout", "stop_timeout", "unready_timeout", "max_attempts", "soft_timeout", "max_starts", "max_dependent_starts", "max_dependent_load",
-	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "prepare", "supervisor", "machines",
+	"start_together", "replace", "type", "command", "stop_command", "env", "user", "working_directory", "port", "probe", "prepare", "supervisor", "owner_kind", "machines",
 }
 
 // The spellings of enumerated fields, indexed by value. The first is the default.
@@ -105,6 +105,7 @@ func parsePolicy(record input.Record, defaults Policy) Policy {
 		MaxDependentLoad:   parseLimit(record.Get("max_dependent_load")),
 		StartTogether:      StartTogether(record.Get("start_together").ParseChoice(startTogetherNames, 0)),
 		Replace:            ReplacePolicy(record.Get("replace").ParseChoice(replacePolicyNames, int(defaults.Replace))),
+		OwnerKind:          parseOwnerKind(record.Get("owner_kind"), defaults.OwnerKind),
 	}
 }
 

@@ -220,6 +220,7 @@ func (p *Plan) decodeServices(message *lumenpb.EncodedPlan) error {
 			StartTogether:      manifest.StartTogether(row.StartTogether),
 			Replace:            manifest.ReplacePolicy(row.Replace),
 			Prepare:            decodePreparation(row.Prepare),
+			OwnerKind:          row.OwnerKind,
 		}}
 		p.Services[id].MayIgnorePreemption = row.MayIgnorePreemption
 		p.Services[id].RemovedCount, p.Services[id].LaunchChangeCount = row.RemovedCount, row.LaunchChangeCount

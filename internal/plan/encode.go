@@ -131,6 +131,7 @@ func encodeService(service *Service) *lumenpb.PlanService {
 		StartTogether:      uint32(service.StartTogether),
 		Replace:            uint32(service.Replace),
 		Prepare:            encodePreparation(service.Prepare),
+		OwnerKind:          service.OwnerKind,
 		RemovedCount:       service.RemovedCount,
 		ReclaimedCount:     service.ReclaimedCount,
 		LaunchChangeCount:  service.LaunchChangeCount,

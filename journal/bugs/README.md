@@ -31,6 +31,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An agent restart changed the offsets of a rotated log](clients-60-log-offset-after-restart.md)
 - [A request limit looked like an outage of the ledger](clients-61-request-limit-as-outage.md)
 - [An imported pod was ready before the kubelet said so](field-14-kubelet-probe-semantics.md)
+- [A deleted pod was listed again through another program](field-12-deleted-host-network-pod.md)
 - [The systemd import gated a unit of the early boot](field-15-early-boot-unit.md)
 - [The systemd import refused a read-only mount of the wait socket](field-16-read-only-wait-socket.md)
 - [The key of a machine issuer acted as a revoked machine](repair-90-issuer-signs-for-revoked-machine.md)

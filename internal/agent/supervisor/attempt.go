@@ -93,7 +93,7 @@ func (s *Supervisor) restoreAttempt(state savedState) *attempt {
 		spec = Spec{Policy: manifest.NewPolicy(), Launch: manifest.Launch{Probe: manifest.NewProbe(manifest.ProbeNotify)}}
 	}
 	r.DirectoryName = cmp.Or(r.DirectoryName, s.getDirectoryName(r.Instance))
-	spec.Probe = resolveProbe(spec.Probe.SelectRevision(r.Caller.Revision), cmp.Or(r.Caller.Port, spec.Port))
+	spec.Probe = resolveProbe(r.Caller.selectProbe(spec.Probe), cmp.Or(r.Caller.Port, spec.Port))
 	name := fmt.Sprintf("%s/%d", spec.ServiceName, spec.Index)
 	if r.Instance.IsPreparation() {
 		name += " (prepare)"
@@ -301,7 +301,7 @@ func (a *attempt) monitor(ctx context.Context) (mustStop bool) {
 			a.applyVerdict(v)
 			a.saveNotification()
 			a.finishRechecks()
-			a.noteDeletedPod()
+			a.noteRemovedStaticPod(v.failure)
 			if v.failure != nil && a.followPlanProbe() {
 				restartProbes()
 			}

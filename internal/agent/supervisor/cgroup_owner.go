@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"regexp"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,20 +15,11 @@ import (
 	"lumen.example/lumen.git/internal/base/region"
 )
 
-// podCgroupPattern matches the UID of a pod as both cgroup drivers of the kubelet write it.
-var podCgroupPattern = regexp.MustCompile(`pod[0-9a-f]{8}([-_][0-9a-f]{4}){3}[-_][0-9a-f]{12}`)
-
-// FindPodCgroup returns the part of its cgroup's path that a process shares with the other containers of its pod, or "".
-func FindPodCgroup(pid int) string {
-	cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid)) // the process may be unknown, or have exited
-	return string(podCgroupPattern.Find(cgroups))
-}
-
 // findCgroupOwner finds a unit, or a pod in the host's network namespace. Their processes do not descend from the agent.
 func (s *Supervisor) findCgroupOwner(records []record, findPath func() string) region.Grant {
 	isInUnit := func(unit string) bool { return slices.Contains(strings.Split(findPath(), "/"), unit) }
 	for _, r := range records {
-		if pod := r.Caller.PodCgroup; pod != "" && strings.Contains(findPath(), pod) || slices.ContainsFunc(s.getAttempt(r).listNamedUnits(), isInUnit) {
+		if pod := string(r.Caller.Cgroup); pod != "" && isInUnit(filepath.Base(pod)) || slices.ContainsFunc(s.getAttempt(r).listNamedUnits(), isInUnit) {
 			return r.getGrant()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/podprobe"
 )
 
 // GatedRunner is a Runner that can give a grant to a process that waits in lumen wait.
@@ -23,7 +24,7 @@ type GatedRunner interface {
 	RepeatCall(grant region.Grant, caller *Caller, mayJoin bool)
 	// NoteCallerExit closes a grant that has no tracked process.
 	NoteCallerExit(grant region.Grant)
-	// CloseDepartedGrant is NoteCallerExit, unless the caller's pod still exists, or its unit or a stop_command is to show the exit.
+	// CloseDepartedGrant is NoteCallerExit, unless the caller is identified, or a stop_command is to show the exit.
 	CloseDepartedGrant(grant region.Grant)
 	// NotePassedCaller takes a start behind the open gate. It closes the caller's earlier grant, if that has no tracked process.
 	NotePassedCaller(caller CallerRecord)
@@ -32,7 +33,7 @@ type GatedRunner interface {
 	// MatchCallers takes the result of each change of the gated instances that count behind the open gate. It gives those
 	// without an open grant the passed callers at which to probe them.
 	MatchCallers(rows []region.InstanceState)
-	// ClaimAddress stops the probes of earlier callers at the address of a new one.
+	// ClaimAddress ends the unidentified callers whose endpoint a new one has.
 	ClaimAddress(caller CallerRecord)
 	// ListCallerIDs returns those of the adopted records.
 	ListCallerIDs() map[region.InstanceID]string
@@ -44,20 +45,45 @@ var errCallerGone = errors.New("the caller has gone")
 
 // CallerRecord is what an agent saves of a caller. Address and Port, if set, replace those of the plan.
 type CallerRecord struct {
-	Service  string     `json:"service,omitempty"`
-	ID       string     `json:"id"`
-	Address  netip.Addr `json:"address,omitzero"`
-	Port     uint16     `json:"port,omitempty"`
-	Sandbox  Sandbox    `json:"sandbox,omitzero"`
-	Revision string     `json:"revision,omitempty"`
+	Service string     `json:"service,omitempty"`
+	ID      string     `json:"id"`
+	Address netip.Addr `json:"address,omitzero"`
+	Port    uint16     `json:"port,omitempty"`
 	// HostPorts restricts the instances that the caller fits.
 	HostPorts manifest.HostPorts `json:"host_ports,omitempty"`
-	// PodCgroup is the result of FindPodCgroup.
-	PodCgroup string `json:"pod_cgroup,omitempty"`
+
+	// These are of a pod. Probes is a podprobe.Pod.
+	UID       string    `json:"uid,omitempty"`
+	Cgroup    PodCgroup `json:"cgroup,omitempty"`
+	OwnerKind string    `json:"owner_kind,omitempty"`
+	Probes    string    `json:"probes,omitempty"`
+	// Process is set if the call executes the command, and otherwise Parent, which may be a start script.
+	Process Process `json:"process,omitzero"`
+	Parent  Process `json:"parent,omitzero"`
+
+	// Sandbox is of a pod without a Cgroup, and Revision of one that the policy of the third release has admitted.
+	Sandbox  Sandbox `json:"sandbox,omitzero"`
+	Revision string  `json:"revision,omitempty"`
 }
 
+// isSameCaller lets a notice without a UID, such as an operator's, name any pod.
 func (c CallerRecord) isSameCaller(other CallerRecord) bool {
-	return c.ID == other.ID && strings.EqualFold(c.Service, other.Service)
+	return c.ID == other.ID && strings.EqualFold(c.Service, other.Service) && (c.UID == other.UID || c.UID == "" || other.UID == "")
+}
+
+// isUnit reports whether a caller has the ID that lumen-wait.conf gives it.
+func (c CallerRecord) isUnit() bool { return c.UID == "" && strings.HasSuffix(c.ID, ".service") }
+
+// selectProbe takes the probe of the plan, or an earlier result.
+func (c CallerRecord) selectProbe(declared manifest.Probe) manifest.Probe {
+	if !declared.IsFromPod {
+		return declared.SelectRevision(c.Revision)
+	} else if c.isUnit() {
+		return manifest.NewProbe(manifest.ProbeDefault)
+	} else if own, err := podprobe.Parse(c.Probes, c.Address); err == nil {
+		return own
+	}
+	return declared
 }
 
 // Caller is a process that waits in lumen wait.
@@ -98,6 +124,7 @@ func (c *Caller) TrackProcess(pid int) error {
 type gatedState struct {
 	caller        *Caller // nil if the attempt was adopted
 	callerID      string
+	isUnit        bool
 	latest        CallerRecord // guarded by the supervisor's mutex
 	isShadowed    bool         // of an observation; see findShadowedRows
 	isStopResumed bool         // an earlier agent began the stop
@@ -120,7 +147,7 @@ func newGatedState(r record, spec Spec) gatedState {
 	isGated, latest := spec.Type == manifest.TypeGated, r.Caller
 	latest.Service = spec.ServiceName
 	return gatedState{
-		callerID: r.Caller.ID, latest: latest, isTracked: isGated && r.PID != 0, isStopResumed: isGated && r.KillAt != 0,
+		callerID: r.Caller.ID, isUnit: r.Caller.isUnit(), latest: latest, isTracked: isGated && r.PID != 0, isStopResumed: isGated && r.KillAt != 0,
 		repeats: make(chan repeatedCall, 1), exited: newLatch(), restarted: newLatch(),
 	}
 }
@@ -132,6 +159,7 @@ func (s *Supervisor) LaunchForCaller(grant region.Grant, caller *Caller) {
 	a := s.newAttempt(r)
 	a.gated.caller = caller
 	s.launchAttempt(a)
+	s.updateCallers(func() { s.noteCalledTarget(s.getSpecs()[grant.Instance], caller.CallerRecord) })
 }
 
 // RepeatCall implements GatedRunner. It replaces a call that the attempt has not taken.
@@ -160,17 +188,19 @@ func (s *Supervisor) NoteCallerExit(grant region.Grant) {
 func (s *Supervisor) CloseDepartedGrant(grant region.Grant) {
 	s.mutex.Lock()
 	a := s.attempts[grant.Instance]
-	mayHaveEnded := a != nil && !hasFired(a.stopRequested) && !a.isSystemdUnit() && !a.gated.latest.Sandbox.isPresent()
+	mayHaveEnded := a != nil && !hasFired(a.stopRequested) && !a.isSystemdUnit() && !a.gated.latest.hasKernelIdentity()
 	s.mutex.Unlock()
 	if mayHaveEnded {
 		s.NoteCallerExit(grant)
 	}
 }
 
-// noteDeletedPod closes the grant of a deleted pod, for whose instance a successor may wait. Behind an open gate, transferRow does that.
-func (a *attempt) noteDeletedPod() {
+// noteRemovedStaticPod closes the grant of an instance that Lumen can neither start nor stop, once it has left its port behind
+// the open gate. It is then observed, as after a reboot, and the plan can follow it.
+func (a *attempt) noteRemovedStaticPod(failure error) {
 	isGateOpen := a.supervisor.config.IsGateOpen
-	if isGateOpen != nil && !isGateOpen() && a.isExternal() && !a.record.Phase.IsReady() && a.record.Caller.Sandbox.isRemoved() {
+	isOnlyProbed := a.spec.Type == manifest.TypeExternal && len(a.spec.Command) == 0 && !a.canStop()
+	if isOnlyProbed && a.record.Phase.IsUnready() && errors.Is(failure, unix.ECONNREFUSED) && isGateOpen != nil && isGateOpen() {
 		a.gated.exited.set()
 	}
 }
@@ -215,19 +245,20 @@ func (a *attempt) handleRepeatedCall(call repeatedCall) {
 	}
 	switch {
 	case a.gated.isTracked && (call.caller.pid != a.record.PID || call.caller.startTicks != a.record.StartTicks):
+	case a.record.Caller.Cgroup != "" && !a.gated.latest.isSameCaller(call.caller.CallerRecord): // the grant closes when its pod ends
 	case a.record.WasReady:
 		a.gated.finalPhase = region.PhaseExited
 	// The ledger may have released the start_watts of an adopted grant (P2), and a join is a start (P1).
 	case !call.mayJoin || a.record.Phase != region.PhaseStarting || a.gated.isTracked != (call.caller.pid != 0) || a.checkPreconditions() != nil:
 		a.gated.finalPhase = region.PhaseReturned
-	case call.caller.Revision != a.record.Caller.Revision: // the attempt has the probe of its first caller's revision
+	case call.caller.Probes != a.record.Caller.Probes || call.caller.Revision != a.record.Caller.Revision: // the attempt has its first caller's probe
 		a.gated.finalPhase = region.PhaseReturned
 	default:
 		a.record.Caller = call.caller.CallerRecord
-		a.supervisor.mutex.Lock()
-		a.gated.latest.Address, a.gated.latest.Port, a.gated.latest.Sandbox = call.caller.Address, call.caller.Port, call.caller.Sandbox
-		a.gated.latest.HostPorts = call.caller.HostPorts
-		a.supervisor.mutex.Unlock()
+		a.supervisor.updateCallers(func() {
+			a.gated.latest = call.caller.CallerRecord
+			a.gated.latest.Service = a.spec.ServiceName
+		})
 		a.startTimers()
 		a.saveRecord()
 		if a.sendRelease(call.caller) != nil {

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"os"
-	"strings"
 	"time"
 )
 
@@ -45,11 +44,8 @@ func (a *attempt) cancelAtRestart(ctx context.Context, timeout time.Duration) (c
 	return ctx, cancel
 }
 
-// isUnitID reports whether a caller has the ID that lumen-wait.conf gives it.
-func isUnitID(id string) bool { return strings.HasSuffix(id, ".service") }
-
 func (a *attempt) isSystemdUnit() bool {
-	return isUnitID(a.gated.callerID) && isSystemdRunning()
+	return a.gated.isUnit && isSystemdRunning()
 }
 
 func isSystemdRunning() bool {

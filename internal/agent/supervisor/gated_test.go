@@ -1,10 +1,12 @@
 package supervisor
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -111,8 +113,8 @@ func TestPassedCallerIsProbedAtItsOwnAddress(t *testing.T) {
 	m.NotePassedCaller(CallerRecord{Service: "db", ID: "db-0", Address: endpoint.Addr()})
 	m.expectGrantPhases(observed, region.PhaseUnobserved, region.PhaseObserved)
 	waitUntil(t, "the saved address", func() bool {
-		saved, _ := m.loadObservedCallers()
-		return len(saved) == 1
+		content, _ := os.ReadFile(m.getObservedCallersPath())
+		return strings.Contains(string(content), `"callers":{"0"`)
 	})
 	m.reopen()
 	m.Observe([]region.InstanceID{0})
@@ -140,21 +142,19 @@ func TestGrantOfADeletedPodClosesBeforeTheHandover(t *testing.T) {
 	m.createFile("ready")
 	m.expectPhases(region.PhaseRunning)
 	requireSuccess(t, os.Remove(pod.Sandbox.Path))
-	m.expectPhases(region.PhaseRunning, region.PhaseUnready, region.PhaseExited)
+	m.waitForLastPhase(firstGrant, region.PhaseExited)
 }
 
 // G5
-func TestPodThatWasNeverReadyGetsPlanProbeBehindOpenGate(t *testing.T) {
+func TestPodWhoseProbeThePlanLacksBecomesReady(t *testing.T) {
 	t.Parallel()
 	pod, port := listenAsPod(t, "db-0")
 	spec := newPodSpec(port)
-	pod.Revision, spec.Probe.Port = "new", 1
+	spec.Probe.Port, spec.Probe.IsFromPod = 1, true
+	pod.Probes = fmt.Sprintf(`{"containers": [{"readinessProbe": {"tcpSocket": {"port": %d}}}]}`, port)
 	m := newTestMachine(t, spec)
-	m.settings.IsGateOpen = func() bool { return true }
 	m.reopen()
 	m.grantCaller(t, pod)
-	spec.Probe.Port = port
-	m.SetSpecs(map[region.InstanceID]Spec{0: spec})
 	m.expectPhases(region.PhaseRunning)
 }
 
@@ -167,7 +167,7 @@ func TestStartingInstanceKeepsItsProbeBehindOpenGate(t *testing.T) {
 		m := newTestMachine(t, spec)
 		m.settings.IsGateOpen = func() bool { return true }
 		m.reopen()
-		starting := m.newAttempt(record{Generation: firstGrant.Generation, Phase: region.PhaseStarting})
+		starting := m.newAttempt(record{Generation: firstGrant.Generation, Phase: region.PhaseStarting, Caller: CallerRecord{Revision: "first"}})
 		spec.Probe.Port = 2
 		m.SetSpecs(map[region.InstanceID]Spec{0: spec})
 		if starting.followPlanProbe() {

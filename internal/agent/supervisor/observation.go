@@ -42,7 +42,7 @@ func (s *Supervisor) startObservation(id region.InstanceID) {
 	r := s.newRecord(region.Grant{Instance: id}, region.PhaseIdle)
 	r.Caller = s.observedCallers[id]
 	a := s.newAttempt(r)
-	a.gated.isShadowed = s.matching.isShadowed[id]
+	a.gated.isShadowed = s.bindings.isShadowed[id]
 	s.observations[id] = &observation{a, cancel}
 	s.goroutines.Go(func() {
 		defer a.withdrawn.set()
@@ -60,9 +60,9 @@ func (a *attempt) prepareObservation() bool {
 		}
 		settings.Kind = manifest.ProbeTCP
 	}
-	// At the machine's address, a probe's own port may be another program's.
+	// Every pod calls. At the machine's address, a probe's own port may be another program's.
 	hasOwnPort := settings.Port != 0 && settings.Port != a.spec.Port
-	return a.spec.Type != manifest.TypeGated || a.record.Caller.ID != "" || !hasOwnPort && !a.gated.isShadowed
+	return a.spec.Type != manifest.TypeGated || a.record.Caller.ID != "" || !hasOwnPort && !a.gated.isShadowed && !settings.IsFromPod
 }
 
 // awaitAssumedStart returns true once a grant would have made ready an external instance with no command and a running

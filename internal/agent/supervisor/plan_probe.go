@@ -29,10 +29,8 @@ func (a *attempt) buildPlanProbe() *attempt {
 // followPlanProbe reports whether an unready instance has got another probe.
 func (a *attempt) followPlanProbe() bool {
 	isGateOpen := a.supervisor.config.IsGateOpen
-	// Every start fails its probe at first. That probe can be outdated only if the plan of the grant
-	// may have lacked the pod's revision, or if the normal scheduler may have started a successor.
-	mayBeOutdated := a.record.Caller.Revision != "" || a.record.IsStopWithdrawn
-	isUnready := a.record.Phase.IsUnready() || a.record.Phase == region.PhaseStarting && mayBeOutdated
+	// Every start fails its probe at first. That probe can be outdated only if the normal scheduler may have started a successor.
+	isUnready := a.record.Phase.IsUnready() || a.record.Phase == region.PhaseStarting && a.record.IsStopWithdrawn
 	if !a.isExternal() || !isUnready || isGateOpen == nil || !isGateOpen() {
 		return false
 	}

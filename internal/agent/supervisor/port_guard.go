@@ -66,13 +66,15 @@ func (a *attempt) findForeignListeners(ctx context.Context) (found foreignListen
 	return found
 }
 
-// portGuard fails the probes that another program's listener may have answered. It caches each failure,
-// whose owner is costly to find.
+// portGuard fails the probes that another program's listener may have answered. It caches the owners,
+// which are costly to find.
 type portGuard struct {
 	earlierListeners foreignListeners
 	earlierFailure   error
-	sharedListeners  []probe.SocketInode // those that sharedFailure judges
-	sharedFailure    error
+	sharedListeners  []probe.SocketInode // those that sharedOwners describes
+	sharedOwners     listenerOwners
+	podSockets       map[netip.AddrPort]probe.HeldSocket
+	isHostNetwork    bool // valid with podSockets
 }
 
 // checkEarlierListeners fails until the foreignListeners have closed.
@@ -92,50 +94,5 @@ func (g *portGuard) checkEarlierListeners(ctx context.Context, a *attempt) error
 		}
 	}
 	g.earlierListeners = foreignListeners{}
-	return nil
-}
-
-// checkSharedPort follows a successful probe. It fails if only another instance listens on the probed port.
-func (g *portGuard) checkSharedPort(ctx context.Context, a *attempt) error {
-	endpoint := a.getProbeEndpoint()
-	sharers := a.listPortSharers(endpoint.Port())
-	if !a.spec.Probe.UsesPort() || len(sharers) == 0 || endpoint.Addr() != a.supervisor.config.Address {
-		return nil
-	}
-	listeners := probe.ListListeners(ctx, endpoint)
-	if slices.Equal(listeners, g.sharedListeners) {
-		return g.sharedFailure
-	}
-	marked, err := scanMarkers()
-	if err != nil {
-		return err
-	}
-	isHolder := map[region.InstanceID]bool{}
-	for m, pids := range marked {
-		if _, isSharer := sharers[m.grant.Instance]; m == a.supervisor.buildMarker(m.grant) && (isSharer || m.grant.Instance == a.grant.Instance) {
-			isHolder[m.grant.Instance] = isHolder[m.grant.Instance] || slices.ContainsFunc(pids, func(pid int) bool { return probe.HoldsSocket(pid, listeners) })
-		}
-	}
-	g.sharedListeners, g.sharedFailure = listeners, nil
-	if !isHolder[a.grant.Instance] {
-		if other := findOtherHolder(a.spec, sharers, isHolder, listListenerCgroups(listeners)); other != nil {
-			g.sharedFailure = fmt.Errorf("it does not listen on %s, which %s/%d declares too; give one of them another port", endpoint, other.ServiceName, other.Index)
-		}
-	}
-	return g.sharedFailure
-}
-
-// findOtherHolder returns a sharer that listens in place of spec, or nil. isHolder is by marker, and cgroups are those of all processes that listen.
-func findOtherHolder(spec Spec, sharers map[region.InstanceID]Spec, isHolder map[region.InstanceID]bool, cgroups []string) *Spec {
-	if slices.ContainsFunc(cgroups, spec.isUnitCgroup) {
-		return nil
-	}
-	probesOwnPort := cmp.Or(spec.Probe.Port, spec.Port) == spec.Port // otherwise the probe may go through another unit, such as a proxy
-	for id, sharer := range sharers {
-		// The processes of an external instance have no marker. A gated one may have its own address.
-		if isHolder[id] || probesOwnPort && slices.ContainsFunc(cgroups, sharer.isUnitCgroup) || sharer.Type == manifest.TypeExternal && !spec.isExternal() {
-			return &sharer
-		}
-	}
 	return nil
 }

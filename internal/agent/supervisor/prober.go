@@ -100,6 +100,9 @@ func (a *attempt) checkReadiness(ctx context.Context, guard *portGuard, mainPID 
 		err = a.probeOnce(ctx)
 	}
 	if err == nil {
+		err = guard.checkCaller(ctx, a)
+	}
+	if err == nil {
 		err = guard.checkSharedPort(ctx, a)
 	}
 	if err == nil {
@@ -182,14 +185,6 @@ func computeStartProbeDelay(kind manifest.ProbeKind, age time.Duration) time.Dur
 }
 
 func (a *attempt) probeOnce(ctx context.Context) error {
-	err := a.runDeclaredProbe(ctx)
-	if err == nil && a.record.Caller.Sandbox.isRemoved() {
-		return errSandboxRemoved
-	}
-	return err
-}
-
-func (a *attempt) runDeclaredProbe(ctx context.Context) error {
 	settings, address := &a.spec.Probe, a.getProbeEndpoint()
 	switch settings.Kind {
 	case manifest.ProbeExec:

@@ -10,7 +10,7 @@ import (
 )
 
 // Sandbox is the mount of a pod's network namespace. The container runtime removes it when it releases the pod's address,
-// so it shows whether a pod exists, although a deleted one reports no exit. The zero value means unknown.
+// so it identifies a pod without a PodCgroup, such as one that the policy of the third release has admitted. The zero value means unknown.
 type Sandbox struct {
 	Path  string `json:"path"`
 	Inode uint64 `json:"inode"`
@@ -28,7 +28,7 @@ func selectSandbox(mountTable string, inode uint64) (selected Sandbox) {
 	root := fmt.Sprintf("net:[%d]", inode)
 	for line := range strings.Lines(mountTable) {
 		if fields := strings.Fields(line); len(fields) > pathField && fields[rootField] == root {
-			if candidate := (Sandbox{fields[pathField], inode}); (selected.Path == "" || len(candidate.Path) < len(selected.Path)) && candidate.isPresent() {
+			if candidate := (Sandbox{fields[pathField], inode}); (selected.Path == "" || len(candidate.Path) < len(selected.Path)) && !candidate.isRemoved() {
 				selected = candidate
 			}
 		}
@@ -36,21 +36,9 @@ func selectSandbox(mountTable string, inode uint64) (selected Sandbox) {
 	return selected
 }
 
-var errSandboxRemoved = errors.New("the network namespace of its pod has been removed, so another program answers its probe")
-
-// checkMount returns errSandboxRemoved, or another error if it cannot tell.
-func (s Sandbox) checkMount() error {
-	if s.Path == "" {
-		return os.ErrInvalid
-	}
+// isRemoved is false if it cannot tell.
+func (s Sandbox) isRemoved() bool {
 	var status unix.Stat_t
 	err := unix.Stat(s.Path, &status)
-	if errors.Is(err, unix.ENOENT) || err == nil && status.Ino != s.Inode {
-		return errSandboxRemoved
-	}
-	return err
+	return s.Path != "" && (errors.Is(err, unix.ENOENT) || err == nil && status.Ino != s.Inode)
 }
-
-func (s Sandbox) isPresent() bool { return s.checkMount() == nil }
-
-func (s Sandbox) isRemoved() bool { return errors.Is(s.checkMount(), errSandboxRemoved) }

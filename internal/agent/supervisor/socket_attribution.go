@@ -67,7 +67,7 @@ func (a *attempt) mayHideSockets(r record, hasCgroup bool) bool {
 	if !a.spec.Type.HasOtherSupervisor() || a.gated.isTracked {
 		return dockerCallPattern.MatchString(strings.Join(a.spec.Command, " "))
 	}
-	return !hasCgroup || r.Caller.PodCgroup == "" && len(a.listNamedUnits()) == 0
+	return !hasCgroup || r.Caller.Cgroup == "" && len(a.listNamedUnits()) == 0
 }
 
 func convertAddress(address net.Addr) netip.AddrPort {

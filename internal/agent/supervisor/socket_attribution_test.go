@@ -134,7 +134,8 @@ func TestSocketOwnerOfACallerIsFoundByItsAddressOrCgroup(t *testing.T) {
 	caller, awaitRelease := newTestCaller(t)
 	caller.ID, caller.Address = "db@1.service", netip.MustParseAddr("192.0.2.7")
 	const podCgroup = "/kubepods.slice/kubepods-burstable.slice/kubepods-burstable-pod0a1b2c3d_0001_4002_8003_0123456789ab.slice/"
-	caller.PodCgroup = podCgroupPattern.FindString("0::" + podCgroup + "cri-containerd-1.scope\n")
+	caller.Cgroup = PodCgroup(t.TempDir() + podCgroup)
+	requireSuccess(t, os.MkdirAll(string(caller.Cgroup), directoryMode))
 	m.LaunchForCaller(firstGrant, caller)
 	awaitRelease()
 	server := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7480}

@@ -43,7 +43,7 @@ type Supervisor struct {
 	hasBarrier   map[string]bool // by unit; see startStopBarriers
 
 	observedCallers    map[region.InstanceID]CallerRecord // under mutex
-	matching           callerMatching                     // under mutex
+	bindings           callerBindings                     // under mutex
 	hasObservedCallers chan struct{}                      // they are to be saved
 
 	diagnosisMutex sync.Mutex
@@ -98,16 +98,19 @@ func Open(config Config) (Runner, []region.InstanceState, error) {
 	}
 
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.loadObservedCallers()
+	s.hasObservedCallers = make(chan struct{}, 1)
+	go s.writeObservedCallers(s.encodeObservedCallers())
 	var inventory []region.InstanceState
+	s.mutex.Lock()
 	for _, a := range attempts {
 		if a.record.Phase != region.PhaseIdle {
 			inventory = append(inventory, a.record.getState())
 		}
 		s.runAttempt(a, a.canSupervise)
 	}
-	s.observedCallers, s.matching.passed = s.loadObservedCallers()
-	s.hasObservedCallers = make(chan struct{}, 1)
-	go s.writeObservedCallers()
+	s.startWatchingCallers()
+	s.mutex.Unlock()
 	s.startWriters(session)
 	s.goroutines.Go(s.rotateLogs)
 	return s, inventory, nil

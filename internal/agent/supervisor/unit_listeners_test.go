@@ -1,10 +1,11 @@
 package supervisor
 
 import (
+	"os"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
-	"lumen.example/lumen.git/internal/testsupport"
+	"lumen.example/lumen.git/internal/manifest"
 )
 
 // P5
@@ -21,7 +22,7 @@ func TestListenerOfAnotherUnitPassesNoProbe(t *testing.T) {
 		{[]string{"/system.slice/cache.service", "/system.slice/db.service"}, false},
 		{[]string{"/system.slice/memcache.service", "/cache"}, false},
 	} {
-		if actual := findOtherHolder(newPodSpec(8000), map[region.InstanceID]Spec{1: cache}, nil, test.cgroups) != nil; actual != test.expected {
+		if actual := (listenerOwners{cgroups: test.cgroups}).findOtherOwner(portUser{Spec: newPodSpec(8000)}, []portUser{{Spec: cache}}, 1) != nil; actual != test.expected {
 			t.Errorf("with listeners in %q, the probe of db fails: %t, expected %t", test.cgroups, actual, test.expected)
 		}
 	}
@@ -32,31 +33,51 @@ func TestUnitMayBeProbedThroughAnotherUnit(t *testing.T) {
 	t.Parallel()
 	spec, proxy := newPodSpec(0), newPodSpec(8000)
 	spec.Probe.Port, proxy.ServiceName = 8000, "proxy"
-	if holder := findOtherHolder(spec, map[region.InstanceID]Spec{1: proxy}, nil, []string{"/system.slice/proxy.service"}); holder != nil {
+	if holder := (listenerOwners{cgroups: []string{"/system.slice/proxy.service"}}).findOtherOwner(portUser{Spec: spec}, []portUser{{Spec: proxy, isProbed: true}}, 1); holder != nil {
 		t.Errorf("the listener of %s fails the probe, expected it to pass", holder.ServiceName)
 	}
 }
 
-func TestKnownListenerWithoutMarkerOrUnitPassesTwoProbes(t *testing.T) {
+// P5
+func TestOneListenerMakesAtMostOneInstanceReady(t *testing.T) {
 	t.Parallel()
-	caller, port := listenAsPod(t, "db-0")
-	m := newTestMachine(t, newPodSpec(port), newPodSpec(port))
-	m.settings.Address = caller.Address
-	m.reopen()
-	isReady := func(id region.InstanceID) bool {
-		return m.newAttempt(m.newRecord(region.Grant{Instance: id}, region.PhaseIdle)).checkReadiness(t.Context(), &portGuard{}, 0) == nil
+	task := CallerRecord{ID: "task", Process: identifyProcess(t, os.Getpid())}
+	for name, test := range map[string]struct {
+		callers  [2]CallerRecord
+		expected [2]bool
+	}{
+		"no identity":          {[2]CallerRecord{{ID: "a"}, {ID: "b"}}, [2]bool{false, false}},
+		"task":                 {[2]CallerRecord{task, {ID: "b"}}, [2]bool{true, false}},
+		"pod":                  {[2]CallerRecord{{ID: "a"}, addCgroup(t, CallerRecord{ID: "b"}, os.Getpid())}, [2]bool{false, true}},
+		"pod without listener": {[2]CallerRecord{{ID: "a"}, addCgroup(t, CallerRecord{ID: "b"}, startSleep(t).Process.Pid)}, [2]bool{true, false}},
+		"another address":      {[2]CallerRecord{{ID: "a"}, newDeletedPod("b")}, [2]bool{true, false}},
+	} {
+		server, port := listenAsPod(t, "")
+		specs := []Spec{newPodSpec(port), newPodSpec(port)}
+		specs[1].ServiceName = "cache"
+		m := newTestMachine(t, specs...)
+		m.settings.Address = server.Address
+		m.reopen()
+		m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseIdle), buildRow(1, region.PhaseIdle)})
+		for id, caller := range test.callers {
+			caller.Service = specs[id].ServiceName
+			m.NotePassedCaller(caller)
+		}
+		m.Observe([]region.InstanceID{0, 1})
+		for id, isReady := range test.expected {
+			t.Logf("%s: instance %d", name, id)
+			m.expectGrantPhases(region.Grant{Instance: region.InstanceID(id)}, map[bool]region.Phase{true: region.PhaseObserved, false: region.PhaseUnobserved}[isReady])
+		}
 	}
-	testsupport.ExpectKnownIssue(t, isReady(0) && isReady(1), "one listener passes the probes of two instances")
 }
 
-// The listener stands for another program at the address of a deleted pod with hostNetwork.
-func TestKnownDeletedCallerWithoutSandboxPassesItsProbe(t *testing.T) {
+func TestExternalInstancesShareAPortOnlyWithASocketEach(t *testing.T) {
 	t.Parallel()
-	other, port := listenAsPod(t, "other")
-	m := newTestMachine(t, newPodSpec(port))
-	m.settings.Address = other.Address
-	m.reopen()
-	r := m.newRecord(region.Grant{}, region.PhaseIdle)
-	r.Caller = CallerRecord{Service: "db", ID: "deleted", Address: other.Address}
-	testsupport.ExpectKnownIssue(t, m.newAttempt(r).checkReadiness(t.Context(), &portGuard{}, 0) == nil, "another program passes the probe of a deleted pod in the host's network")
+	user := portUser{Spec: newPodSpec(8000), isProbed: true}
+	user.Type = manifest.TypeExternal
+	for sharingCount := range 3 {
+		if fails := (listenerOwners{}).findOtherOwner(user, []portUser{user}, sharingCount) != nil; fails != (sharingCount < 2) {
+			t.Errorf("with %d sockets for 2 instances, the probe fails: %t", sharingCount, fails)
+		}
+	}
 }

@@ -22,7 +22,7 @@ func (a *attempt) listUnits() []string { return append(a.listNamedUnits(), a.lis
 // listNamedUnits returns the unit of a gated instance's caller. Those of an external instance are the
 // operands of systemctl in the first of its stop_command, command and probe that has any.
 func (a *attempt) listNamedUnits() []string {
-	if strings.HasSuffix(a.gated.callerID, ".service") {
+	if a.gated.isUnit {
 		return []string{a.gated.callerID}
 	}
 	if a.spec.Type == manifest.TypeExternal {

@@ -16,7 +16,7 @@ import (
 const (
 	// socketMode admits the agent's user and the directory's group. A caller can hold power and close grants.
 	socketMode     = 0o660
-	maxRequestSize = 8 << 10
+	maxRequestSize = 32 << 10
 	requestTimeout = time.Second
 )
 

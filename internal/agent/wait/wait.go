@@ -22,6 +22,9 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
+	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/podprobe"
 )
 
 // DefaultDirectory is where an agent and its callers meet.
@@ -34,7 +37,9 @@ const (
 	// maxReleaseAge bounds the time between the agent's check of a start and the caller's return (P1).
 	maxReleaseAge = time.Second
 	// releaseMessage is all that an agent ever sends.
-	releaseMessage = 'G'
+	releaseMessage  = 'G'
+	maxUIDLength    = 36
+	maxProbesLength = 4096 // as in the admission policy
 )
 
 // Request is a JSON object.
@@ -46,10 +51,16 @@ type Request struct {
 	Port    uint16     `json:"port,omitempty"`
 	// HostPorts is a manifest.HostPorts.
 	HostPorts string `json:"host_ports,omitempty"`
+	// UID, OwnerKind and Probes are those of a pod. Probes is a podprobe.Pod.
+	UID       string `json:"uid,omitempty"`
+	OwnerKind string `json:"owner_kind,omitempty"`
+	Probes    string `json:"probes,omitempty"`
 	// Revision selects one of the Revisions of the service's probe.
 	Revision string `json:"revision,omitempty"`
-	// Namespace lets the agent notice the deletion of a pod.
+	// Namespace lets the agent notice the deletion of a pod without a cgroup.
 	Namespace NetworkNamespace `json:"network_namespace,omitzero"`
+	// Process is the calling one if HasCommand, and otherwise its parent. A stored notice has no peer that could show it.
+	Process Process `json:"process,omitzero"`
 	// HasCommand means that the calling process becomes the instance.
 	HasCommand bool `json:"has_command,omitempty"`
 	// HasExited makes the request a notice that nothing of the caller's last start runs. It gets no reply.
@@ -60,13 +71,31 @@ type Request struct {
 	IsStored bool `json:"is_stored,omitempty"`
 }
 
-// Validate checks the names, which reach the ledger and operators' terminals.
+// Validate checks the names, which reach the ledger and operators' terminals, and the UID, which becomes part of a path.
 func (r Request) Validate() error {
 	for _, field := range [][2]string{{"service", r.Service}, {"ID", r.ID}} {
 		if text := field[1]; text == "" || len(text) > ledger.MaxCallerNameLength || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
 			return fmt.Errorf("invalid %s %.80q; expected 1 to %d bytes of UTF-8 without control characters", field[0], text, ledger.MaxCallerNameLength)
 		}
 	}
+	if r.OwnerKind != "" && !input.IsValidName(r.OwnerKind) {
+		return fmt.Errorf("invalid %s %.80q; expected the kind of a Kubernetes object", manifest.OwnerKindVariable, r.OwnerKind)
+	}
+	if strings.Trim(r.UID, "0123456789abcdef-") != "" || len(r.UID) > maxUIDLength {
+		return fmt.Errorf("invalid %s %.80q; expected the metadata.uid of a pod", manifest.PodUIDVariable, r.UID)
+	}
+	return nil
+}
+
+// SetProbes leaves Probes empty after an error, so that the probe of the plan applies.
+func (r *Request) SetProbes(encoded string) error {
+	if len(encoded) > maxProbesLength {
+		return fmt.Errorf("%s has %d bytes; expected at most %d", manifest.PodProbesVariable, len(encoded), maxProbesLength)
+	}
+	if _, err := podprobe.Parse(encoded, r.Address); err != nil && encoded != "" {
+		return fmt.Errorf("invalid %s: %w", manifest.PodProbesVariable, err)
+	}
+	r.Probes = encoded
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +108,19 @@ func TestReleaseThatWasSentDuringAPauseIsIgnored(t *testing.T) {
 				t.Errorf("released after a pause of %v: %t, expected %t", pause, actual, expected)
 			}
 		})
+	}
+}
+
+func TestInvalidFieldsOfAPodAreRefused(t *testing.T) {
+	request := Request{Service: "db", ID: "db-0"}
+	for _, probes := range []string{`{"containers": 1}`, `{"containers": [`, "{}" + strings.Repeat(" ", maxProbesLength)} {
+		if err := request.SetProbes(probes); err == nil || request.Probes != "" {
+			t.Errorf("SetProbes(%.20q) = %v and sets %.20q, expected an error and no probes", probes, err, request.Probes)
+		}
+	}
+	for uid, expected := range map[string]bool{"": true, "f27fd398-8869-4f0f-a971-14b1e029833d": true, "a*a": false, "a/../a": false} {
+		if request.UID = uid; (request.Validate() == nil) != expected {
+			t.Errorf("with the UID %q, Validate() = %v", uid, request.Validate())
+		}
 	}
 }

@@ -35,6 +35,7 @@ func newWaitCommand() *cobra.Command {
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Service, request.HasCommand = arguments[0], len(arguments) > 1
+			request.UID, request.OwnerKind = os.Getenv(manifest.PodUIDVariable), os.Getenv(manifest.OwnerKindVariable)
 			if err := request.Validate(); err != nil {
 				return err
 			}
@@ -75,6 +76,14 @@ func runWait(command *cobra.Command, directory, invocation string, request wait.
 		bootID, _ := clock.ReadBootID() // a sandbox may hide it, and a directory on a tmpfs needs none
 		request.Namespace, request.Revision = wait.ReadNetworkNamespace(bootID), os.Getenv(manifest.RevisionVariable)
 		request.HostPorts = os.Getenv(manifest.HostPortsVariable)
+		if err := request.SetProbes(os.Getenv(manifest.PodProbesVariable)); err != nil { // a failure would keep the pod down in standby too
+			command.PrintErrf("the probe of the plan applies: %v\n", err)
+		}
+		pid := os.Getppid()
+		if request.HasCommand {
+			pid = os.Getpid()
+		}
+		request.Process = wait.ReadProcess(bootID, pid)
 		ctx, cancel := cmdline.CancelOnTermination(command)
 		err := wait.AwaitRelease(ctx, directory, bootID, request, func(status string) { command.PrintErrln(status) })
 		cancel()

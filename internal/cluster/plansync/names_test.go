@@ -5,44 +5,55 @@ import (
 	"strings"
 	"testing"
 
+	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func buildControlledPod(kind, node string) (kubernetes.Kind, kubernetes.Item) {
-	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-0", "ownerReferences": [{"kind": %q, "name": "db"}]}, "spec": {"nodeName": %q}}`, kind, node))
+	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-%[2]s", "ownerReferences": [{"kind": %[1]q, "name": "db"}]}, "spec": {"nodeName": %[2]q}}`, kind, node))
 }
 
-// P1
-func TestNewStatefulSetTakesNoServiceFromADeployment(t *testing.T) {
-	const note = "is named db_statefulset"
+// P1: the result does not depend on what the sync has seen, so it restarts in each round.
+func TestNamesakeTakesNoService(t *testing.T) {
+	for _, kind := range []string{"StatefulSet", "DaemonSet", "Node"} {
+		r := newShopRegion(t, "")
+		for _, node := range []string{"n1", "n2"} {
+			r.testCluster = newShopCluster()
+			r.PutItem(buildControlledPod(kind, node))
+			r.PutItem(buildPod("db", 1, node, "start-watts=40"))
+			r.expectPlan("n1@a n2@b db(40 "+node+") web(1 n1 n2 >db)", "both have the name db")
+			inputtest.CheckEqual(t, "ReplicaSet", r.active.Services[0].OwnerKind)
+		}
+	}
+}
+
+// P1: a plan of the third release has no owner_kind.
+func TestServiceOfNamesakesWithoutOwnerKindStaysAsItIs(t *testing.T) {
 	r := newShopRegion(t, "")
+	r.active.Services[1].OwnerKind = ""
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "web"}, "spec": {"nodeName": "n2"}}`))
+	r.DeleteItem(buildPod("web", 1, ""))
 	for range 2 {
-		r.PutItem(buildControlledPod("StatefulSet", "n1"))
-		r.expectPlan("n1@a n2@b db(40 n1) db_statefulset(1 n1) web(1 n1 n2 >db)", note)
-		r.testCluster = newShopCluster() // a restart of the sync
+		r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "the plan keeps what it had")
+		inputtest.CheckEqual(t, manifest.ReplaceNever, r.active.Services[1].Replace)
 	}
 }
 
-// P1
-func TestFormerDeploymentRegainsItsServiceExceptFromAStatefulSet(t *testing.T) {
-	for kind, expected := range map[string]struct{ services, note string }{
-		"DaemonSet":   {"db(1 n1) db_daemonset(1 n2)", "is named db_daemonset"},
-		"StatefulSet": {"db(1 n2) db_replicaset(1 n1)", "is named db_replicaset"},
-	} {
-		r, suffixedName := newShopRegion(t, ""), "db_"+strings.ToLower(kind)
-		r.testCluster = newShopCluster()
-		r.PutItem(buildControlledPod(kind, "n2"))
-		r.PutItem(buildPod("db", 1, "n1"))
-		r.expectPlan("n1@a n2@b db(1 n1) "+suffixedName+"(1 n2) web(1 n1 n2 >db)", "is named "+suffixedName)
-		r.DeleteItem(buildPod("db", 1, ""))
-		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
-		r.PutItem(buildPod("db", 1, "n1"))
-		r.expectPlan("n1@a n2@b "+expected.services+" web(1 n1 n2 >db)", expected.note)
-		r.DeleteItem(buildPod("db", 1, ""))
-		r.expectPlan("n1@a n2@b db(1 n2) web(1 n1 n2 >db)")
-	}
+func TestServiceFollowsTheNamesakeThatRemains(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "web-0", "ownerReferences": [{"kind": "StatefulSet", "name": "web"}]}, "spec": {"nodeName": "n2"}}`))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "ReplicaSet default/web and StatefulSet default/web both have the name web")
+	r.DeleteItem(buildPod("web", 1, ""))
+	r.DeleteItem(buildPod("web", 2, ""))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n2)")
+}
+
+func TestNewNamesakesAreLeftOut(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildPod("mail", 1, "n1"))
+	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "mail"}, "spec": {"nodeName": "n2"}}`))
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "both have the name mail")
 }
 
 // putMailPods adds a pod for each of workloads to the namespace mail. Those but db have a soft edge to db.
@@ -69,31 +80,41 @@ func TestSoftEdgeToAWorkloadWithoutAPodStaysInItsNamespace(t *testing.T) {
 	newRegionWithoutSoftDependency(t).expectPlan("n1@a n2@b db(40 n1) smtp.mail(1 n1) web(1 n1 n2 >db)", "smtp.mail -> db: dropped")
 }
 
-func TestKnownRestartedSyncBindsASoftEdgeToTheDefaultNamespace(t *testing.T) {
+func TestRestartedSyncBindsNoSoftEdgeToTheDefaultNamespace(t *testing.T) {
 	r := newRegionWithoutSoftDependency(t)
 	r.testCluster = newShopCluster()
 	r.putMailPods("smtp")
-	r.expectPlan("")
-	testsupport.ExpectKnownIssue(t, strings.Contains(formatDeclarations(r.active), "smtp.mail(1 n1 ~db)"), "the soft edge to db.mail, which has no pod, passes to db")
+	r.expectPlan("n1@a n2@b db(40 n1) smtp.mail(1 n1) web(1 n1 n2 >db)", "for that of default, write db.default")
 }
 
-func TestKnownNamesakeThatAppearsWhileTheSyncIsDownTakesTheService(t *testing.T) {
+func TestSoftEdgeToTheDefaultNamespaceNeedsItsNameOnlyOnce(t *testing.T) {
 	r := newShopRegion(t, "")
-	r.testCluster = newShopCluster()
-	r.PutItem(buildControlledPod("StatefulSet", "n1"))
-	imported, err := r.Import(r.active)
-	inputtest.CheckErrors(t, err)
-	testsupport.ExpectKnownIssue(t, strings.Contains(fmt.Sprint(imported.Notes), "is named db_replicaset"), "a new StatefulSet takes the service db from a Deployment")
+	r.putMailPods()
+	for _, name := range []string{"db.default", "db"} {
+		r.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "smtp", "namespace": "mail", "annotations": {"lumen.example/soft-depends-on": %q}},
+			"spec": {"nodeName": "n1"}}`, name)))
+		r.expectPlan("n1@a n2@b db(40 n1) smtp.mail(1 n1 ~db) web(1 n1 n2 >db)")
+	}
 }
 
 // The admission policy derives the argument of lumend wait from the name of the owner, without its kind.
-func TestKnownPodsOfNamesakeControllersWaitAsOneService(t *testing.T) {
-	c := newTestCluster()
-	for _, kind := range []string{"StatefulSet", "DaemonSet"} {
-		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "db-%s", "ownerReferences": [{"kind": %q, "name": "db"}]},
-			"spec": {"nodeName": "n1", "initContainers": [{"name": "lumen-wait", "command": ["lumend", "wait", "--address=10.1.0.1", "db"]}]}}`, strings.ToLower(kind), kind)))
-	}
-	imported, err := c.Import(nil)
+func TestImportRefusesNamesakesUnlessTheyAreOmitted(t *testing.T) {
+	r := newShopRegion(t, "")
+	r.PutItem(buildControlledPod("StatefulSet", "n1"))
+	r.active = nil // as in lumen import
+	_, _, err := r.buildChange()
+	inputtest.CheckEqual(t, true, strings.Contains(fmt.Sprint(err), "ReplicaSet default/db and StatefulSet default/db both have the name db"))
+	r.base += "omit: [db]"
+	_, _, err = r.buildChange()
 	inputtest.CheckErrors(t, err)
-	testsupport.ExpectKnownIssue(t, len(imported.Services) == 2, "the pods of two services wait for the grants of db")
+}
+
+// P5
+func TestExternalUnitGetsNoProbeOfAPodWithItsName(t *testing.T) {
+	r := newShopRegion(t, "services: [{name: store, type: external, machines: [n1], port: 7000}]")
+	r.PutItem(buildServingPod("ReplicaSet", "store", "n1", `[{"containerPort": 8080}]`))
+	inputtest.CheckEqual(t, manifest.NewProbe(manifest.ProbeDefault), r.buildService("store").Launch.Probe)
+	r.active = nil // as in lumen import
+	_, _, err := r.buildChange()
+	inputtest.CheckEqual(t, true, strings.Contains(fmt.Sprint(err), `external service "store" cannot be told from the workload`))
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"lumen.example/lumen.git/client"
-	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
@@ -54,7 +53,7 @@ func (r *restrictions) addRefusal(refusal *client.Error) (isNew bool) {
 	return false
 }
 
-// restrictImport sets aside the refused changes of static pods, whose grants close only with a reboot or a fence, and those of a type.
+// restrictImport sets aside the refused changes of static pods that still have a grant, and those of a type.
 func (r *restrictions) restrictImport(imported *manifest.Import) {
 	imported.ReservedAddresses = r.reservedAddresses
 	if len(r.isTypeFixed) == 0 {
@@ -71,17 +70,20 @@ func (r *restrictions) restrictImport(imported *manifest.Import) {
 // keepFormerPlacements gives service its type and instances of Import.Previous, or no instance if that lacks it.
 func keepFormerPlacements(imported *manifest.Import, service *manifest.ImportedService) {
 	former := cmp.Or(imported.FindPreviousService(service.Name), &manifest.Service{Policy: service.Policy})
-	hasLostPort := func(instance manifest.Instance) bool {
-		return instance.Port != 0 && !slices.ContainsFunc(service.Placements, func(pod manifest.Placement) bool { return pod.Port == instance.Port })
+	// Previous lacks the former probe, and the new one alone would list the pod at a port that it may have lost (P5).
+	probe := &service.Launch.Probe
+	for _, instance := range former.Instances {
+		hasPort := slices.ContainsFunc(service.Placements, func(pod manifest.Placement) bool { return pod.Port == instance.Port })
+		if instance.Port != 0 && !hasPort && probe.Kind != manifest.ProbeDefault && probe.UsesPort() {
+			check := manifest.NewProbe(manifest.ProbeTCP)
+			check.Port = instance.Port
+			probe.Also = append(slices.Clip(probe.Also), check)
+			break
+		}
 	}
-	if service.Launch.Probe.Kind != manifest.ProbeDefault && slices.ContainsFunc(former.Instances, hasLostPort) {
-		return // the new probe would list the pod with the former port, and Previous lacks the former probe
-	}
-	imported.SetAsidef(service.Position, "%s keeps its former type and instances, if any, because a former pod still has a grant; reboot or fence that pod's machine, or give the new pod another name", service.Name)
+	imported.SetAsidef(service.Position, "%s keeps its former type and instances, if any, because a former pod still has a grant; that ends once its port is closed or its machine reboots; otherwise give the new pod another name", service.Name)
 	if former.Type.HasOtherSupervisor() {
 		service.Type, service.Replace = former.Type, former.Replace
 	}
-	service.Placements = column.Map(former.Instances, func(instance manifest.Instance) manifest.Placement {
-		return manifest.Placement{Machine: imported.Previous.Machines[instance.Machine].Name, Port: instance.Port}
-	})
+	service.Placements = imported.ListPreviousPlacements(former)
 }

@@ -106,13 +106,15 @@ func TestRefusedChangeOfTheBaseFileStillFails(t *testing.T) {
 	}
 }
 
-// BR6: only the active plan has the probe of the former port.
-func TestRefusedPortChangeOfAStaticPodFails(t *testing.T) {
+// P5: discovery lists the former port, and only the active plan has its probe.
+func TestRefusedPortChangeOfAStaticPodAlsoProbesTheFormerPort(t *testing.T) {
 	r := newShopRegion(t, "")
 	r.PutItem(buildServingPod("Node", "proxy", "n1", `[{"containerPort": 8080, "hostPort": 8080}]`))
 	state := r.grantInstance("proxy/0")
 	r.expectPlan("")
 	r.PutItem(buildServingPod("Node", "proxy", "n1", `[{"containerPort": 8080, "hostPort": 8081}]`))
-	_, _, err := r.syncWithLedger(state)
-	inputtest.CheckEqual(t, true, err != nil && strings.HasPrefix(err.Error(), "proxy/0 "))
+	_, declared, err := r.syncWithLedger(state)
+	inputtest.CheckErrors(t, err)
+	proxy := declared.Services[1]
+	inputtest.CheckEqual(t, []uint16{8080, 8081, 8080}, []uint16{proxy.Instances[0].Port, proxy.Launch.Probe.Port, proxy.Launch.Probe.Also[0].Port})
 }

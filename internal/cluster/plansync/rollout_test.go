@@ -7,7 +7,6 @@ import (
 
 	"lumen.example/lumen.git/internal/manifest/importer/kubernetes"
 	"lumen.example/lumen.git/internal/manifest/input/inputtest"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func TestMalformedAnnotationKeepsTheFormerEdges(t *testing.T) {
@@ -41,24 +40,17 @@ func TestRolloutChangesTheProbeWithMostPods(t *testing.T) {
 	}
 }
 
-// buildRevisionPod returns a pod of web whose probe has its revision as the path.
-func buildRevisionPod(number int, revision string) (kubernetes.Kind, kubernetes.Item) {
-	return convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
-		"spec": {"nodeName": "n1", "initContainers": [{"env": [{"name": "LUMEN_REVISION", "value": %q}]}],
-		"containers": [{"readinessProbe": {"httpGet": {"path": %[2]q, "port": 80}}}]}}`, number, revision))
-}
-
-// P5
-func TestEachRevisionOfARolloutHasItsOwnProbe(t *testing.T) {
+// P5: the pods of an earlier admission policy pass no probe to lumen wait.
+func TestPlanHasTheProbeOfThePodsThatPassNone(t *testing.T) {
 	c := newTestCluster()
-	for number, revision := range []string{"old", "new", "new"} {
-		c.PutItem(buildRevisionPod(number, revision))
+	for number, pod := range []struct{ path, probes string }{{"/old", ""}, {"/new", "{}"}, {"/new", "{}"}, {"/newer", "{}"}} {
+		c.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": "web-%d", "ownerReferences": [{"kind": "ReplicaSet", "name": "web"}]},
+			"spec": {"nodeName": "n1", "initContainers": [{"env": [{"name": "LUMEN_POD_PROBES", "value": %q}]}],
+			"containers": [{"readinessProbe": {"httpGet": {"path": %q, "port": 80}}}]}}`, number, pod.probes, pod.path)))
 		imported, err := c.Import(nil)
 		inputtest.CheckErrors(t, err)
-		for _, expected := range []string{"old", revision} {
-			if actual := imported.Services[0].Launch.Probe.SelectRevision(expected).Target; actual != "/"+expected || len(imported.Notes) > 0 {
-				t.Errorf("with %d pods, revision %s has the probe %s and the notes %q; expected its own, and no note", number+1, expected, actual, imported.Notes)
-			}
+		if actual := imported.Services[0].Launch.Probe; actual.Target != "/old" || !actual.IsFromPod || len(imported.Notes) > 0 {
+			t.Errorf("with %d pods, the probe is %+v and the notes are %q; expected /old with from_pod, and no note", number+1, actual, imported.Notes)
 		}
 	}
 }
@@ -110,10 +102,8 @@ func TestAnnotatedPodLeavesItsSiblingsTheirProbe(t *testing.T) {
 		}
 		imported, err := c.Import(nil)
 		inputtest.CheckErrors(t, err)
-		for revision, expected := range map[string]string{"": "/old", "old": "/old", "new": "/new"} {
-			if actual := imported.Services[0].Launch.Probe.SelectRevision(revision).Target; actual != expected {
-				t.Errorf("with the new pod on node %q, revision %q has the probe %s, expected %s", newNode, revision, actual, expected)
-			}
+		if actual := imported.Services[0].Launch.Probe.Target; actual != "/old" {
+			t.Errorf("with the new pod on node %q, the probe is %s, expected /old", newNode, actual)
 		}
 	}
 }
@@ -122,13 +112,5 @@ func TestAnnotatedPodLeavesItsSiblingsTheirProbe(t *testing.T) {
 func TestPodWithoutOwnerTakesNoServiceFromAController(t *testing.T) {
 	r := newShopRegion(t, "")
 	r.PutItem(convertObject(kubernetes.KindPod, `{"metadata": {"name": "db"}, "spec": {"nodeName": "n2"}}`))
-	r.expectPlan("n1@a n2@b db(40 n1) db_pod(1 n2) web(1 n1 n2 >db)", "is named db_pod")
-}
-
-func TestKnownRevisionThatThePlanLacksHasTheProbeOfMostPods(t *testing.T) {
-	c := newTestCluster()
-	c.PutItem(buildRevisionPod(0, "old"))
-	imported, err := c.Import(nil)
-	inputtest.CheckErrors(t, err)
-	testsupport.ExpectKnownIssue(t, imported.Services[0].Launch.Probe.SelectRevision("new").Target == "/old", "a pod that is newer than the plan has the probe of another revision")
+	r.expectPlan("n1@a n2@b db(40 n1) web(1 n1 n2 >db)", "both have the name db")
 }

@@ -78,7 +78,7 @@ func describeService(compiled *plan.Plan, id int) row {
 		{"name", s.Name}, {"admission", admissionNames[s.Admission]}, {"type", s.Type}, {"min_ready", s.MinReady}, {"priority", s.Priority},
 		{"start_watts", s.StartWatts}, {"run_watts", s.RunWatts}, {"warmup", s.Warmup}, {"start_estimate", s.StartEstimate},
 		{"start_timeout", s.StartTimeout}, {"stop_timeout", s.StopTimeout}, {"soft_timeout", s.SoftTimeout}, {"max_attempts", s.MaxAttempts},
-		{"unready_timeout", s.UnreadyTimeout}, {"replace", s.Replace},
+		{"unready_timeout", s.UnreadyTimeout}, {"replace", s.Replace}, {"owner_kind", s.OwnerKind},
 		{"max_starts", s.MaxStarts}, {"max_dependent_starts", s.MaxDependentStarts}, {"max_dependent_load", s.MaxDependentLoad}, {"start_together", s.StartTogether},
 		{"prepare", s.Prepare.IsDeclared}, {"prepare estimate", s.Prepare.Estimate}, {"prepare watts", s.Prepare.Watts}, {"prepare timeout", s.Prepare.Timeout},
 		{"exec probe or probe port", s.HasExecProbe}, {"probe port", s.ProbePort},

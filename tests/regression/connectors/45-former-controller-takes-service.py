@@ -24,8 +24,9 @@ def check_service(cluster, is_migrated):
         kubernetes.wait_until_current()
     kubernetes.create_pod("db", "m3", 2)
     status = kubernetes.wait_for_report(3)
-    require(not kubernetes.has_service("db_statefulset.shop"), f"the StatefulSet has lost the service db.shop: {status}")
-    require(kubernetes.has_service("db_replicaset.shop"), f"the Deployment has no service of its own: {status}")
+    explanation = cluster.get_explanation("db.shop/0")
+    require(" m2" in explanation and " m3" not in cluster.get_explanation("db.shop"), f"the StatefulSet has lost the service db.shop: {explanation}")
+    require("both have the name db.shop" in str(status.get("set_aside")), f"the sync does not name the two workloads: {status}")
     return "the StatefulSet keeps db.shop"
 
 

@@ -39,7 +39,9 @@ def check_sync(cluster, change):
     kubernetes.create_pod("mail", "m3")
     status = kubernetes.wait_for_report(30)
     require(kubernetes.has_service("mail.shop"), f"the plan lacks mail.shop; the sync is {status['state']}: {status.get('problem')}")
-    return "the plan has mail.shop"
+    is_followed = lambda: not kubernetes.get_sync_status().get("set_aside_count", 1)
+    require(poll_until(is_followed, 30), f"the plan keeps the former pod: {kubernetes.get_sync_status()}")
+    return "the plan has mail.shop, and the new pod"
 
 
 run_cases({change: lambda cluster, change=change: check_sync(cluster, change) for change in ("move", "daemon_set", "control")})

@@ -69,6 +69,7 @@ def check_rollout(cluster, restarts_agent):
         m1.start_agent()
     time.sleep(3)
     kill_process(old_pod)
+    m1.start_process("sh", "-c", "umount -n /run/cni-db-aaaaa && rm /run/cni-db-aaaaa").wait(30)  # as its runtime does at the deletion
     return check_recovery(cluster, "127.30.1.2")
 
 

@@ -21,8 +21,6 @@ type Cluster struct {
 	pods             map[itemID]pod
 	// formerServices has, by serviceKey, the services without a placed pod that still have a pod or a dependent.
 	formerServices map[serviceKey]formerService
-	// nameHolders has the controller of each service of the plan. It outlasts that controller's pods while another, not a StatefulSet, has its name.
-	nameHolders map[string]workloadKey
 	// skippedWorkloads are those of the pending and terminating pods of a file.
 	skippedWorkloads []serviceKey
 }
@@ -32,7 +30,7 @@ func NewCluster() *Cluster {
 	return &Cluster{
 		values:     map[Kind]map[itemID]any{KindNamespace: {}, KindNode: {}, KindVolume: {}},
 		isSelected: map[namespaceName]bool{}, podSets: map[workloadKey]*podSet{}, pods: map[itemID]pod{},
-		formerServices: map[serviceKey]formerService{}, nameHolders: map[string]workloadKey{},
+		formerServices: map[serviceKey]formerService{},
 	}
 }
 
@@ -129,9 +127,11 @@ func (c *Cluster) isImported(set *podSet) bool {
 // Import returns a gated service for each workload. previous is as in manifest.Import. Only without it can Import fail.
 func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) {
 	imported := &manifest.Import{Previous: previous}
-	workloads := c.listWorkloads(imported)
+	workloads := resolveNamesakes(imported, c.listWorkloads(imported))
 	if previous != nil {
-		workloads = c.keepUnplacedWorkloads(imported, workloads)
+		workloads = c.keepUnplacedWorkloads(imported, setAsideNamesakes(imported, workloads))
+	} else {
+		imported.Validate = func(merged *manifest.Manifest) error { return checkNamesakes(workloads, merged) }
 	}
 	names := serviceNames{}
 	for _, key := range c.skippedWorkloads {
@@ -146,10 +146,13 @@ func (c *Cluster) Import(previous *manifest.Manifest) (*manifest.Import, error) 
 		key := newServiceKey(found.serviceName)
 		names[key] = cmp.Or(names[key], found.serviceName)
 		names[serviceKey(found.serviceName)] = found.serviceName
+		if found.namespace == defaultNamespace && found.kind != annotatedKind {
+			names[serviceKey(found.serviceName+defaultSuffix)] = found.serviceName
+		}
 	}
 	var annotationErrors input.ErrorList
 	for _, found := range workloads {
-		c.addGatedService(imported, found, names, &annotationErrors)
+		addGatedService(imported, found, names, &annotationErrors)
 		if previous != nil {
 			for _, invalid := range annotationErrors.Errors {
 				imported.SetAsidef(invalid.Position, "%s; the former value or the default applies", invalid.Message)
@@ -168,9 +171,6 @@ func (c *Cluster) listWorkloads(imported *manifest.Import) (workloads []*workloa
 		if c.isImported(set) {
 			workloads = append(workloads, new(*set.getSummary()))
 		}
-	}
-	if imported.Previous != nil {
-		c.markEstablishedWorkloads(imported, workloads)
 	}
 	workloads = nameWorkloads(imported, workloads)
 	restrictByClaims(imported, workloads, listValues[volume](c.values[KindVolume]))

@@ -1,11 +1,17 @@
 package kubernetes
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
 )
 
-// serviceNames has the name of each service under itself and under its serviceKey, and "" for a workload without a placed pod.
+// defaultSuffix lets a pod of another namespace name a workload of the default one.
+const defaultSuffix = "." + defaultNamespace
+
+// serviceNames has the name of each service under itself, under its serviceKey and, if that applies, with defaultSuffix,
+// and "" for a workload without a placed pod.
 type serviceNames map[serviceKey]string
 
 // resolveName takes the first of candidates that a workload has, so that no edge passes to another namespace while a pod is pending.
@@ -20,15 +26,20 @@ func (n serviceNames) resolveName(candidates ...string) string {
 	return ""
 }
 
-func (c *Cluster) addGatedService(imported *manifest.Import, found *workload, names serviceNames, errors *input.ErrorList) {
+func addGatedService(imported *manifest.Import, found *workload, names serviceNames, errors *input.ErrorList) {
 	service := imported.AddService(found.serviceName, found.position)
 	service.Type, service.Placements, service.IsUnordered, service.Replace = manifest.TypeGated, found.placements, !found.hasOrdinals, found.replace
+	service.OwnerKind = found.getOwnerKind()
 	if found.isStatic { // no admission policy reaches it, so Lumen can only probe it
 		service.Type = manifest.TypeExternal
 	}
 	probe := found.probe.buildProbe()
-	probe.Revisions = found.revisionProbes
+	probe.IsFromPod = true
 	service.Launch.Probe = probe
+	if found.refusal != "" && imported.Previous != nil {
+		keepFormerService(imported, service, names)
+		return
+	}
 	if found.probe.loss != "" {
 		imported.AddNotef(found.position, "%s %s, because %s", service.Name, describeProbeLoss(probe), found.probe.loss)
 	}
@@ -44,11 +55,11 @@ func (c *Cluster) addGatedService(imported *manifest.Import, found *workload, na
 	}
 	parseAnnotations(service, declared, fallback, errors)
 	service.FormerHardTargets = found.formerHardTargets
-	c.addDependencies(imported, service, found, names)
+	addDependencies(imported, service, found, names)
 }
 
 // addDependencies keeps the former edges beside an annotation that has something other than names.
-func (c *Cluster) addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names serviceNames) {
+func addDependencies(imported *manifest.Import, service *manifest.ImportedService, found *workload, names serviceNames) {
 	isListed, isMalformed := map[string]bool{}, false
 	addDependency := func(name string, isSoft bool) {
 		if name != "" && !isListed[name] {
@@ -56,12 +67,14 @@ func (c *Cluster) addDependencies(imported *manifest.Import, service *manifest.I
 			service.DependsOn = append(service.DependsOn, manifest.ImportedDependency{Service: name, Soft: isSoft, Position: found.position})
 		}
 	}
-	former := imported.FindPreviousService(service.Name)
+	former, formerEdges := imported.FindPreviousService(service.Name), listFormerEdges(imported, service, names)
 	for index, list := range []string{found.annotations.DependsOn, found.annotations.SoftDependsOn} {
 		for _, name := range splitNames(list) {
 			candidates, isSoft := []string{found.qualifyName(name), name}, index == 1
-			// A hard edge passes to another namespace only with an operator's approval.
-			if _, isFormer := c.formerServices[newServiceKey(candidates[0])]; isFormer && isSoft {
+			// The workload of the pod's namespace may only lack a pod. A hard edge then passes to another only with an operator's
+			// approval, and a soft one only if the active plan has it.
+			if isSoft && imported.Previous != nil && names[serviceKey(name+defaultSuffix)] != "" &&
+				!slices.ContainsFunc(formerEdges, func(edge manifest.ImportedDependency) bool { return edge.Service == names.resolveName(name) }) {
 				candidates = candidates[:1]
 			}
 			switch target := names.resolveName(candidates...); {
@@ -70,16 +83,33 @@ func (c *Cluster) addDependencies(imported *manifest.Import, service *manifest.I
 			case former != nil && !input.IsValidName(name):
 				isMalformed = true
 				imported.SetAsidef(found.position, "%s -> %.80q: no valid name, so the former edges stay", service.Name, name)
+			case len(candidates) == 1:
+				imported.SetAsidef(found.position, "%s -> %s: dropped, because no pod of namespace %s belongs to it; for that of default, write %[2]s%[4]s", service.Name, name, found.namespace, defaultSuffix)
 			default:
 				imported.SetAsidef(found.position, "%s -> %s: dropped, because no pod belongs to it; declare both in the base file", service.Name, name)
 			}
 		}
 	}
 	if isMalformed {
-		for _, edge := range former.DependsOn {
-			if edge.Service != manifest.OrchestratorID {
-				addDependency(names[newServiceKey(imported.Previous.Services[edge.Service].Name)], edge.Soft)
-			}
+		for _, edge := range formerEdges {
+			addDependency(edge.Service, edge.Soft)
 		}
 	}
+}
+
+// listFormerEdges returns the edges of service in the active plan, as far as their targets are still workloads.
+func listFormerEdges(imported *manifest.Import, service *manifest.ImportedService, names serviceNames) (edges []manifest.ImportedDependency) {
+	former := imported.FindPreviousService(service.Name)
+	if former == nil {
+		return nil
+	}
+	for _, edge := range former.DependsOn {
+		if edge.Service == manifest.OrchestratorID {
+			continue
+		}
+		if target := names[newServiceKey(imported.Previous.Services[edge.Service].Name)]; target != "" {
+			edges = append(edges, manifest.ImportedDependency{Service: target, Soft: edge.Soft, Position: service.Position})
+		}
+	}
+	return edges
 }

@@ -9,6 +9,7 @@ import (
 
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/podprobe"
 )
 
 // podState says whether a pod is an instance. A lower value describes its workload better.
@@ -41,7 +42,7 @@ type podTemplate struct {
 	file        string // as in input.Position
 	annotations annotations
 	probe       podProbe
-	revision    string // with which the pod calls lumen wait
+	passesProbe bool // to lumen wait
 	isStatic    bool
 	hasOrdinals bool
 	// isCaller means that it has the init container of the admission policy.
@@ -131,14 +132,14 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 	key := o.findWorkload(object, controller)
 	replace, claims := chooseReplacePolicy(object, controller.Kind)
 	isStatic, portMappings := controller.Kind == string(KindNode), listPortMappings(object)
-	findProbedPort := func(containerPort uint16) uint16 { return containerPort }
+	findProbedPort := podprobe.KeepPort
 	if isStatic && findCalledService(object) == "" && !object.Spec.HostNetwork { // the agent knows only the machine's address
 		findProbedPort = portMappings.FindHostPort
 	}
 	converted := pod{
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
-			probe: translateProbe(object, findProbedPort), revision: findWaitVariable(object, manifest.RevisionVariable), isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
+			probe: translateProbe(object, findProbedPort), passesProbe: findWaitVariable(object, manifest.PodProbesVariable) != "", isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
 			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
@@ -164,7 +165,7 @@ func selectPort(object *Object) uint16 {
 			if object.Spec.HostNetwork {
 				number = cmp.Or(number, port.ContainerPort)
 			}
-			if number != 0 && port.isReachable() {
+			if number != 0 && port.IsReachable() {
 				return number
 			}
 		}
@@ -175,7 +176,7 @@ func selectPort(object *Object) uint16 {
 func listPortMappings(object *Object) (mappings manifest.PortMappings) {
 	for _, container := range object.Spec.Containers {
 		for _, port := range container.Ports {
-			if port.HostPort != 0 && port.isReachable() && !object.Spec.HostNetwork {
+			if port.HostPort != 0 && port.IsReachable() && !object.Spec.HostNetwork {
 				mappings = mappings.AddMapping(port.HostPort, port.ContainerPort)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"lumen.example/lumen.git/internal/manifest/input"
+	"lumen.example/lumen.git/internal/manifest/podprobe"
 )
 
 // maxObjectBytes bounds the memory for one item. The API server stores at most 1.5 MiB, before indentation.
@@ -35,12 +36,12 @@ type Object struct {
 	Spec struct {
 		NodeName       string
 		HostNetwork    bool
-		Containers     []container
+		Containers     []podprobe.Container
 		InitContainers []struct {
 			Name    string
 			Command []string
 			Env     []struct{ Name, Value string }
-			container
+			podprobe.Container
 		}
 		ReadinessGates []struct{}
 		NodeSelector   struct {

@@ -33,7 +33,7 @@ func (c *Cluster) keepUnplacedWorkloads(imported *manifest.Import, workloads []*
 		key := newServiceKey(found.serviceName)
 		hasPod[key], isPlaced[key] = true, len(found.placements) > 0
 	}
-	hasDependent := c.saveFormerServices(imported.Previous, isPlaced)
+	hasDependent := c.saveFormerServices(imported, isPlaced)
 	for _, found := range workloads { // an unplaced one needs its edges once it has a node
 		former := c.formerServices[newServiceKey(found.serviceName)]
 		found.formerHardTargets = former.hardTargets
@@ -43,7 +43,7 @@ func (c *Cluster) keepUnplacedWorkloads(imported *manifest.Import, workloads []*
 		for _, name := range splitNames(found.annotations.DependsOn + "," + found.annotations.SoftDependsOn) {
 			key := newServiceKey(found.qualifyName(name))
 			if _, isFormer := c.formerServices[key]; !isFormer && !hasPod[key] {
-				key = newServiceKey(name)
+				key = newServiceKey(strings.TrimSuffix(name, defaultSuffix))
 			}
 			hasDependent[key] = true
 		}
@@ -67,9 +67,9 @@ func (c *Cluster) keepUnplacedWorkloads(imported *manifest.Import, workloads []*
 	return slices.DeleteFunc(workloads, func(found *workload) bool { return len(found.placements) == 0 })
 }
 
-// saveFormerServices saves the services of previous that are not placed, and returns the targets of all its edges.
-func (c *Cluster) saveFormerServices(previous *manifest.Manifest, isPlaced map[serviceKey]bool) (hasDependent map[serviceKey]bool) {
-	hasDependent = map[serviceKey]bool{}
+// saveFormerServices saves the services of Import.Previous that are not placed, and returns the targets of all its edges.
+func (c *Cluster) saveFormerServices(imported *manifest.Import, isPlaced map[serviceKey]bool) map[serviceKey]bool {
+	previous, hasDependent := imported.Previous, map[serviceKey]bool{}
 	keys := column.Map(previous.Services, func(service manifest.Service) serviceKey { return newServiceKey(service.Name) })
 	for id, key := range keys {
 		service, former := &previous.Services[id], formerService{}
@@ -83,9 +83,7 @@ func (c *Cluster) saveFormerServices(previous *manifest.Manifest, isPlaced map[s
 			}
 		}
 		if service.Name != "" && !isPlaced[key] {
-			former.placements = column.Map(service.Instances, func(instance manifest.Instance) manifest.Placement {
-				return manifest.Placement{Machine: previous.Machines[instance.Machine].Name, Port: instance.Port}
-			})
+			former.placements = imported.ListPreviousPlacements(service)
 			c.formerServices[key] = former
 		}
 	}

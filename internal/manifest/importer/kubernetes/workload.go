@@ -54,10 +54,10 @@ type podSet struct {
 	summary *workload         // nil after a change of pods
 }
 
-// workload describes a podSet. Its podTemplate is that of the newest pod, with the strictest replace and the commonest probe of all placed pods.
+// workload describes a podSet. Its podTemplate is that of the newest pod, with the strictest replace of all placed pods, and the probe of selectProbe.
 type workload struct {
 	podTemplate
-	// serviceName is shared only by the selections of one controller.
+	// serviceName is shared by the selections of one controller, and by namesakes.
 	serviceName  string
 	labels       map[string]string
 	pods         []pod
@@ -66,14 +66,12 @@ type workload struct {
 	pendingCount int
 	claims       []claimName
 	position     input.Position
-	// revisionProbes has the probes that differ from probe, by revision.
-	revisionProbes map[string]manifest.Probe
 	// otherProbeCount is the number of placed pods that declare another probe than the one that they get.
 	otherProbeCount int
 	// formerHardTargets is as in manifest.ImportedService.
 	formerHardTargets []string
-	// isEstablished says that the active plan has this controller under its name.
-	isEstablished bool
+	// refusal is set if it has the pods of two workloads with one name.
+	refusal string
 }
 
 // mergeChanges takes linear time for a few changes, as a stable sort of two sorted runs does. Most moves are in the largest workloads.
@@ -126,63 +124,40 @@ func (s *podSet) getSummary() *workload {
 		}
 	}
 	found.selectProbe()
-	found.setRevisionProbes()
 	s.summary = found
 	return found
 }
 
-// selectProbe prefers the older of two equally common probes: the first pod of a rollout may never work.
+// selectProbe takes the commonest probe of the pods that pass none to lumen wait, or else of all, since an agent of an earlier
+// release ignores theirs. It prefers the older of two equally common probes: the first pod of a rollout may never work.
 func (w *workload) selectProbe() {
-	counts, selected := map[unique.Handle[podTemplate]]int{}, pod{}
+	counts, allPassProbes := map[unique.Handle[podTemplate]]int{}, true
 	for _, member := range w.pods {
 		if member.state == podPlaced {
 			counts[member.template]++
+			allPassProbes = allPassProbes && member.template.Value().passesProbe
 		}
 	}
-	probeCounts := map[podProbe]int{}
+	probeCounts, totalCount := map[podProbe]int{}, 0
 	for template, count := range counts {
-		w.probe = template.Value().probe
-		probeCounts[w.probe] += count
+		if allPassProbes || !template.Value().passesProbe {
+			w.probe, totalCount = template.Value().probe, totalCount+count
+			probeCounts[w.probe] += count
+		}
 	}
+	w.otherProbeCount = 0
 	if len(probeCounts) <= 1 {
 		return
 	}
-	selectedCount := 0
+	selected, selectedCount := pod{}, 0
 	for _, member := range w.pods {
 		count := probeCounts[member.template.Value().probe]
-		if member.state == podPlaced && (count > selectedCount || count == selectedCount && compareRecency(member, selected) > 0) {
+		if member.state == podPlaced && (count > selectedCount || count > 0 && count == selectedCount && compareRecency(member, selected) > 0) {
 			selected, selectedCount = member, count
 		}
 	}
-	w.probe = selected.template.Value().probe
-}
-
-// setRevisionProbes gives a revision its own probe if all its pods agree on it. Pending and terminating pods count, since they can run before the next import.
-func (w *workload) setRevisionProbes() {
-	w.revisionProbes, w.otherProbeCount = nil, 0
-	if !slices.ContainsFunc(w.pods, func(member pod) bool { return member.template.Value().probe != w.probe }) {
-		return
-	}
-	probes, isAmbiguous := map[string]podProbe{}, map[string]bool{"": true}
-	for _, member := range w.pods {
-		template := member.template.Value()
-		if former, isKnown := probes[template.revision]; isKnown && former != template.probe {
-			isAmbiguous[template.revision] = true
-		}
-		probes[template.revision] = template.probe
-	}
-	for revision, probe := range probes {
-		if probe != w.probe && !isAmbiguous[revision] {
-			if w.revisionProbes == nil {
-				w.revisionProbes = map[string]manifest.Probe{}
-			}
-			w.revisionProbes[revision] = probe.buildProbe()
-		}
-	}
-	for _, member := range w.pods {
-		if template := member.template.Value(); member.state == podPlaced && template.probe != w.probe && isAmbiguous[template.revision] {
-			w.otherProbeCount++
-		}
+	if w.probe = selected.template.Value().probe; !allPassProbes {
+		w.otherProbeCount = totalCount - selectedCount
 	}
 }
 
@@ -201,39 +176,4 @@ func (w *workload) mergePods(other *workload) {
 	w.pendingCount, w.replace = w.pendingCount+other.pendingCount, selectStricter(w.replace, other.replace)
 	w.pods = slices.Concat(w.pods, other.pods)
 	w.selectProbe()
-	w.setRevisionProbes()
-}
-
-// nameWorkloads returns them sorted. It merges one of calledKind, such as an orphaned pod, into the workload that has its name.
-// So it does with pods that wait for the name which an annotation gives others, as in a rollout that adds the annotation.
-func nameWorkloads(imported *manifest.Import, workloads []*workload) (named []*workload) {
-	slices.SortFunc(workloads, compareNameRanks)
-	byName := map[string]*workload{}
-	for _, found := range workloads {
-		name := found.formatName()
-		if holder := byName[name]; holder != nil && !holder.isStatic && holder.selection == found.selection &&
-			(found.kind == calledKind || found.isCaller && holder.kind == annotatedKind && holder.namespace == found.namespace) {
-			holder.hasOrdinals = holder.hasOrdinals && !found.hasOrdinals // two parts of a StatefulSet are not in the order of its ordinals
-			holder.mergePods(found)
-			continue
-		}
-		named = append(named, found)
-		if former := named[max(0, len(named)-2)]; former.selection != found.selection && former.namespace == found.namespace && former.name == found.name && former.kind == found.kind {
-			found.serviceName = former.serviceName
-			continue
-		}
-		found.serviceName = name
-		for suffixed := found.name; byName[found.serviceName] != nil; {
-			suffixed += found.formatKindSuffix()
-			found.serviceName = found.qualifyName(suffixed)
-		}
-		byName[found.serviceName] = found
-		if found.serviceName != name {
-			imported.SetAsidef(found.position, "the workload of this pod is named %s, because another has its name; its pods need that name as the annotation lumen.example/service", found.serviceName)
-		}
-		if count := len(found.placements); found.kind == statefulSetKind && count > 0 && found.lastOrdinal != count-1 {
-			imported.AddNotef(found.position, "the indexes of %s differ from its ordinals, because the %d placed pods end at ordinal %d", found.serviceName, count, found.lastOrdinal)
-		}
-	}
-	return named
 }

@@ -3,14 +3,13 @@ package supervisor
 import (
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
-	"lumen.example/lumen.git/internal/testsupport"
 )
 
 func (m *testMachine) getObservedID(id region.InstanceID) string {
@@ -74,15 +73,24 @@ func TestPassedCallerGetsOnlyTheInstanceWithItsPort(t *testing.T) {
 	}
 }
 
-func TestFailingInstancePassesToACallerThatIsReady(t *testing.T) {
+func TestFailingUnidentifiedCallerLosesItsInstanceOnlyToALaterOne(t *testing.T) {
 	t.Parallel()
-	live, port := listenAsPod(t, "live")
-	m := newTestMachine(t, newPodSpec(port))
+	m := newTestMachine(t, newPodSpec(1))
 	m.reopen()
-	m.NotePassedCaller(live)
-	m.NotePassedCaller(newDeletedPod("deleted"))
-	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseUnobserved)})
-	waitUntil(t, "the caller that listens", func() bool { return m.getObservedID(0) == "live" })
+	m.NotePassedCaller(newDeletedPod("earlier"))
+	m.NotePassedCaller(newDeletedPod("first"))
+	for _, step := range []struct {
+		phase            region.Phase
+		caller, expected string
+	}{{region.PhaseUnobserved, "", "first"}, {region.PhaseObserved, "later", "first"}, {region.PhaseUnobserved, "", "later"}, {region.PhaseUnobserved, "", "later"}} {
+		m.MatchCallers([]region.InstanceState{buildRow(0, step.phase)})
+		if step.caller != "" {
+			m.NotePassedCaller(newDeletedPod(step.caller))
+		}
+		if actual := m.getObservedID(0); actual != step.expected {
+			t.Fatalf("caller ID after %+v = %q", step, actual)
+		}
+	}
 }
 
 func TestScaleDownGivesTheRemainingInstanceTheRemainingPod(t *testing.T) {
@@ -90,13 +98,15 @@ func TestScaleDownGivesTheRemainingInstanceTheRemainingPod(t *testing.T) {
 	live, port := listenAsPod(t, "live")
 	m := newTestMachine(t, newPodSpec(port), newPodSpec(port))
 	m.reopen()
-	for id, record := range []CallerRecord{newDeletedPod("deleted"), live} {
+	deleted := addCgroup(t, newDeletedPod("deleted"))
+	for id, record := range []CallerRecord{deleted, addCgroup(t, live, os.Getpid())} {
 		caller, awaitRelease := newTestCaller(t)
 		caller.CallerRecord = record
 		m.LaunchForCaller(region.Grant{Instance: region.InstanceID(id), Generation: 1}, caller)
 		awaitRelease()
 	}
 	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseUnready}})
+	removeCgroup(t, deleted)
 	m.expectPhases(region.PhaseExited)
 	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseExited}})
 	if actual := m.getObservedID(0); actual != "live" {
@@ -130,24 +140,6 @@ func TestStaticPodWithoutAPortIsReadyBehindAClosedGate(t *testing.T) {
 	m.expectGrantPhases(region.Grant{}, region.PhaseUnobserved, region.PhaseObserved)
 }
 
-// P5: a pod that never calls may get the address of a deleted one.
-func TestCallerThatLostItsInstanceWhileItFailedExpires(t *testing.T) {
-	t.Parallel()
-	m, deleted := newTestMachine(t, newPodSpec(1)), newDeletedPod("deleted")
-	m.reopen()
-	m.NotePassedCaller(deleted)
-	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseUnobserved)})
-	m.MatchCallers(nil)
-	m.mutex.Lock()
-	m.matching.expiryTimes[deleted] -= clock.Instant(failedCallerLifetime)
-	hadExpiryTime := m.matching.expiryTimes[deleted] > 0
-	m.mutex.Unlock()
-	m.MatchCallers([]region.InstanceState{{}})
-	if actual := m.getObservedID(0); actual != "" || !hadExpiryTime {
-		t.Fatalf("caller ID = %q with an expiry time: %t, expected none", actual, hadExpiryTime)
-	}
-}
-
 // HA1
 func TestExecProbeWithoutTheIndexCountsOneProcessOnce(t *testing.T) {
 	t.Parallel()
@@ -158,7 +150,7 @@ func TestExecProbeWithoutTheIndexCountsOneProcessOnce(t *testing.T) {
 	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseRunning), buildRow(1, region.PhaseIdle)})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.matching.isShadowed[1] {
+	if !m.bindings.isShadowed[1] {
 		t.Error("instance 1 is probed, although the process of instance 0 would answer")
 	}
 }
@@ -173,7 +165,7 @@ func TestExecProbeWithoutAPortIsShadowedOnlyByAnAddedInstance(t *testing.T) {
 	for sibling, expected := range map[region.InstanceID]bool{0: false, added: true} {
 		m.MatchCallers([]region.InstanceState{buildRow(sibling, region.PhaseRunning), buildRow(1, region.PhaseIdle)})
 		m.mutex.Lock()
-		actual := m.matching.isShadowed[1]
+		actual := m.bindings.isShadowed[1]
 		m.mutex.Unlock()
 		if actual != expected {
 			t.Errorf("beside instance %d: isShadowed = %t, expected %t", sibling, actual, expected)
@@ -184,7 +176,7 @@ func TestExecProbeWithoutAPortIsShadowedOnlyByAnAddedInstance(t *testing.T) {
 func (m *testMachine) hasPassedCaller(caller CallerRecord) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.matching.passed, caller.isSameCaller)
+	return slices.ContainsFunc(m.bindings.passed, caller.isSameCaller)
 }
 
 // P5: another program may get the endpoint of a deleted pod.
@@ -241,7 +233,7 @@ func TestReplacedCallerOfAnUnreadyGrantIsForgotten(t *testing.T) {
 	}
 }
 
-// P5
+// P5, with a plan and a pod of the third release.
 func TestCallerGetsTheProbeOfItsRevision(t *testing.T) {
 	t.Parallel()
 	caller, port := listenAsPod(t, "db-0")
@@ -259,16 +251,21 @@ func TestCallerGetsTheProbeOfItsRevision(t *testing.T) {
 	}
 }
 
-func TestKnownInstanceWithoutPortOrCallerIsNotProbedBesideASibling(t *testing.T) {
+func TestTasksWithoutAPortAreProbedBesideEachOther(t *testing.T) {
 	t.Parallel()
 	spec := newPodSpec(0)
-	spec.Probe.Kind, spec.Probe.Command = manifest.ProbeExec, []string{"script-that-reads-the-index-from-its-environment"}
+	spec.Probe.Kind, spec.Probe.Command = manifest.ProbeExec, []string{"true"}
 	m := newTestMachine(t, spec, spec)
 	m.reopen()
 	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseIdle), buildRow(1, region.PhaseIdle)})
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	testsupport.ExpectKnownIssue(t, m.matching.isShadowed[1], "the second instance is not probed")
+	m.NotePassedCaller(CallerRecord{Service: "db", ID: "a", Process: identifyProcess(t, os.Getpid())})
+	second := startSleep(t)
+	m.NotePassedCaller(CallerRecord{Service: "db", ID: "b", Process: identifyProcess(t, second.Process.Pid)})
+	m.Observe([]region.InstanceID{0, 1})
+	m.expectGrantPhases(region.Grant{Instance: 0}, region.PhaseObserved)
+	m.expectGrantPhases(region.Grant{Instance: 1}, region.PhaseObserved)
+	requireSuccess(t, second.Process.Kill())
+	m.expectGrantPhases(region.Grant{Instance: 1}, region.PhaseObserved, region.PhaseUnobserved)
 }
 
 // P1
@@ -297,5 +294,21 @@ func TestPodWithSeveralHostPortsGetsOnlyAnInstanceWithOneOfThem(t *testing.T) {
 	m.NotePassedCaller(CallerRecord{Service: "db", ID: "new", Address: podAddress, HostPorts: "9090 8002"})
 	if first, second := m.getObservedID(0), m.getObservedID(1); first != "" || second != "new" {
 		t.Errorf("caller IDs at ports 8001 and 8002 = %q and %q, expected none and new", first, second)
+	}
+}
+
+// P5
+func TestPodOfANamesakeGetsNoInstanceBehindOpenGate(t *testing.T) {
+	t.Parallel()
+	spec := newPodSpec(0)
+	spec.OwnerKind = "StatefulSet"
+	m := newTestMachine(t, spec)
+	m.reopen()
+	m.MatchCallers([]region.InstanceState{{}})
+	for _, step := range [][2]string{{"ReplicaSet", ""}, {"StatefulSet", "StatefulSet"}} {
+		m.NotePassedCaller(CallerRecord{Service: "db", ID: step[0], OwnerKind: step[0]})
+		if actual := m.getObservedID(0); actual != step[1] {
+			t.Errorf("after the call of a pod of a %s, the caller ID = %q, expected %q", step[0], actual, step[1])
+		}
 	}
 }
