@@ -35,6 +35,9 @@ sandbox_image = "localhost/workload:1"
 restrict_oom_score_adj = true
 disable_apparmor = true
 cni = {bin_dir = "${CNI_DIRECTORY:-/usr/lib/cni}", conf_dir = "/run/cni"}
+[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.runc]
+runtime_type = "io.containerd.runc.v2"
+options = {SystemdCgroup = $([[ ${CGROUP_DRIVER:-} == systemd ]] && echo true || echo false)}
 END
   cat >"$work/kubelet.yaml" <<END
 apiVersion: kubelet.config.k8s.io/v1beta1
@@ -43,8 +46,7 @@ containerRuntimeEndpoint: unix:///run/containerd/containerd.sock
 authentication: {webhook: {enabled: false}}
 authorization: {mode: AlwaysAllow}
 healthzBindAddress: 0.0.0.0
-cgroupDriver: cgroupfs
-cgroupsPerQOS: false
+cgroupDriver: ${CGROUP_DRIVER:-cgroupfs}
 enforceNodeAllocatable: []
 oomScoreAdj: 0
 makeIPTablesUtilChains: false

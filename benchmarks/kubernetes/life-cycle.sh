@@ -1,10 +1,11 @@
 #!/bin/bash
 # Tests the life cycle of a real Kubernetes cluster with Lumen: import, outage, handover, sync, rolling update, moved pod,
-# outage of a rack, and a second full outage. It prints a line for each step, and exits with 1 at the first that fails.
+# outage of a rack, a deleted pod with hostNetwork, namesakes, a changed probe, and a second full outage. It prints a line for each step, and exits with 1 at the first that fails.
 # The 5 machines boot systemd with the unchanged files of deploy/. No recovery gets an operator command.
 #
 # Needs systemd, and what power-cut.sh needs.
-# Usage: [CNI_DIRECTORY=/usr/lib/cni] [LUMEN_DIRECTORY=STATIC_EXECUTABLES] [KEEP=1] life-cycle.sh
+# With FORMER_SOURCE, a checkout of an earlier release, it begins with that release and its policy, and upgrades in standby.
+# Usage: [CNI_DIRECTORY=/usr/lib/cni] [CGROUP_DRIVER=cgroupfs|systemd] [FORMER_SOURCE=CHECKOUT] [LUMEN_DIRECTORY=STATIC_EXECUTABLES] [KEEP=1] life-cycle.sh
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/../..")
 export here=$repository/benchmarks/kubernetes repository start_limit=3 LEVEL_COUNT=4 LEVEL_WIDTH=3 pod_count=16 unit_count=12
@@ -178,7 +179,7 @@ install_cluster() {
   poll_until 240 kubectl wait --for condition=Ready node/node{1,2,3,4}
   poll_until 120 lumen handover --reason "Kubernetes serves"
   kubectl create namespace shop >/dev/null
-  kubectl apply -f "$repository/deploy/kubernetes/lumen-wait.yaml" >/dev/null
+  kubectl apply -f "${FORMER_SOURCE:-$repository}/deploy/kubernetes/lumen-wait.yaml" >/dev/null
   kubectl label namespace shop lumen.example/gated=true >/dev/null
   poll_until 120 bash -c 'kubectl run test --image localhost/workload:1 --dry-run=server -o json | grep lumen-wait'
   for ((level = 0; level < LEVEL_COUNT; level++)); do
@@ -204,6 +205,29 @@ recover_region() {
 hand_over_region() {
   lumen handover --reason "the region serves" >/dev/null
   wait_for_standby
+}
+
+install_former_release() {
+  mv "$work/bin" "$work/upgrade"
+  CGO_ENABLED=0 go build -C "$FORMER_SOURCE" -o "$work/bin/" ./cmd/lumen ./cmd/lumend
+}
+
+# upgrade_cluster follows CHANGELOG.md. The pods stay as the former policy has admitted them.
+upgrade_cluster() {
+  local name program unit
+  for program in lumen lumend; do
+    cp "$work/upgrade/$program" "$work/bin/$program.new"
+    mv "$work/bin/$program"{.new,}
+    for name in "${!pids_by_machine[@]}"; do run_on_machine "$name" mount --bind {"$work/bin",/usr/bin}/"$program"; done
+  done
+  for unit in lumen-server lumen-agent lumen-sync; do
+    for name in "${!pids_by_machine[@]}"; do
+      run_on_machine "$name" systemctl try-restart "$unit"
+      poll_until 120 check_status standby
+    done
+  done
+  kubectl apply -f "$repository/deploy/kubernetes/lumen-wait.yaml" >/dev/null
+  wait_for_standby current
 }
 
 read_secret() { kubectl get secret --namespace kube-system lumen-sync -o "jsonpath={.data.$1}" | base64 -d | grep .; }
@@ -250,14 +274,112 @@ recover_rack() {
   wait_for_standby current
 }
 
-# recover_with_outdated_plan moves a pod while the sync is stopped. The next boot starts the sync again.
-recover_with_outdated_plan() {
+# check_listing SERVICE COUNT
+check_listing() {
+  run_on_machine control curl --silent --fail --noproxy '*' "http://127.0.0.1:7480/v1/services/$1?limit=0&wait=1s" | python3 -c '
+import json, sys
+instances = json.load(sys.stdin)["instances"] or []
+if len(instances) != int(sys.argv[1]):
+    sys.exit(f"discovery lists {instances}, expected {sys.argv[1]} instances")' "$2"
+}
+
+# create_workload KIND NAME [SPEC_FIELDS] creates one pod on node1.
+create_workload() {
+  kubectl create -f - >/dev/null <<END
+apiVersion: apps/v1
+kind: $1
+metadata: {name: $2}
+spec:
+  selector: {matchLabels: {app: extra}}
+  template:
+    metadata: {labels: {app: extra}}
+    spec: {nodeName: node1, automountServiceAccountToken: false, volumes: [{name: shared, emptyDir: {}}], ${3:-}
+      containers: [{name: main, image: "localhost/workload:1", args: [extra], ports: [{containerPort: 8080}],
+        readinessProbe: {httpGet: {path: /, port: 8080}, periodSeconds: 2}, volumeMounts: [{name: shared, mountPath: /shared}]}]}
+END
+  pod_count=$((pod_count + 1)) poll_until 120 check_pods
+}
+
+# delete_host_network_pod has another program take the pod's port, first while the pod restarts and then after its deletion.
+delete_host_network_pod() {
+  local start_server=(run_on_machine node1 systemd-run --quiet --unit other /usr/bin/python3 -m http.server 8080 --directory /run/cni)
+  create_workload Deployment edge "hostNetwork: true,"
+  poll_until 120 check_listing edge.shop 1
   run_on_machine control systemctl stop lumen-sync
+  run_on_machine node1 sh -c 'kill -KILL $(pgrep --full --exact "/workload extra")'
+  "${start_server[@]}"
+  poll_until 30 check_listing edge.shop 0
+  check_absence edge.shop
+  run_on_machine node1 systemctl stop other
+  poll_until 180 check_listing edge.shop 1
+  kubectl delete deployment edge --cascade=foreground >/dev/null
+  "${start_server[@]}"
+  poll_until 30 check_listing edge.shop 0
+  check_absence edge.shop
+  run_on_machine node1 systemctl stop other
+  run_on_machine control systemctl start lumen-sync
+  wait_for_standby current
+}
+
+# check_absence SERVICE requires for 15 s that discovery lists no instance, although node1 answers at its port.
+check_absence() {
+  poll_until 30 curl --silent --fail --noproxy '*' http://10.200.0.1:8080/
+  for _ in {1..15}; do
+    check_listing "$1" 0
+    sleep 1
+  done
+}
+
+check_set_aside() { [[ $(lumen status || true) == *"$1"* ]]; }
+
+# refuse_namesakes adds a StatefulSet with the name of a Deployment, on its node. Its pod gets no instance, also not while that is free.
+refuse_namesakes() {
+  local expected="ReplicaSet shop/l3-2 and StatefulSet shop/l3-2 both have the name l3-2.shop"
+  move_pod l3-2 node1
+  wait_for_standby current
+  create_workload StatefulSet l3-2
+  kubectl get nodes,pods,persistentvolumes -o json >"$work/namesakes.json"
+  if lumen import kubernetes "$work/namesakes.json" --base "$work/base.yaml" >"$work/refusal" 2>&1; then return 1; fi
+  grep --quiet "$expected" "$work/refusal"
+  poll_until 120 check_set_aside "$expected"
+  check_status standby current
+  run_on_machine control systemctl stop lumen-sync
+  kubectl cordon --selector kubernetes.io/hostname >/dev/null
+  kubectl delete pod --selector app=l3-2 >/dev/null
+  sleep 10
+  check_listing l3-2.shop 0
+  kubectl uncordon node{1,2,3,4} >/dev/null
+  kubectl delete statefulset l3-2 --cascade=foreground >/dev/null
+  run_on_machine control systemctl start lumen-sync
+  wait_for_standby current
+}
+
+# change_probe gives a pod another port and probe, which the plan lacks until the sync starts with the next boot.
+change_probe() {
+  run_on_machine control systemctl stop lumen-sync
+  kubectl cordon --selector "kubernetes.io/hostname!=$(get_node l3-1)" >/dev/null
+  kubectl patch deployment l3-1 --patch '{"spec": {"template": {"spec": {"containers": [{"name": "main", "env": [{"name": "PORT", "value": "9090"}],
+    "ports": [{"name": "web", "containerPort": 9090}], "readinessProbe": {"tcpSocket": null,
+    "httpGet": {"path": "/$(POD)", "port": "web", "httpHeaders": [{"name": "X-Quoted", "value": "\"a\\b\""}]}}}]}}}}' >/dev/null
+  poll_until 180 kubectl rollout status --timeout 60s deployment/l3-1
+  kubectl uncordon node{1,2,3,4} >/dev/null
+  poll_until 120 check_pods
+  sleep 20 # the probe of the plan would have failed by now
+  check_status standby
+}
+
+# recover_with_outdated_plan also moves a pod while the sync is stopped.
+recover_with_outdated_plan() {
   if [[ $(get_node l1-2) == node1 ]]; then move_pod l1-2 node2; else move_pod l1-2 node1; fi
   recover_machines control node{1,2,3,4}
 }
 
 await_automatic_handover() { wait_for_standby current; }
+
+recover_all_machines() {
+  recover_machines control node{1,2,3,4}
+  await_automatic_handover
+}
 
 print_failure() {
   echo "FAIL $step"
@@ -279,9 +401,14 @@ run_steps() {
 }
 
 prepare_work
+upgrade_steps=
+if [[ -n ${FORMER_SOURCE:-} ]]; then
+  install_former_release
+  upgrade_steps="upgrade_cluster recover_all_machines"
+fi
 write_image localhost/workload:1
 write_kubernetes_files
 write_units
 write_base_file
-run_isolated "run_steps install_cluster import_application recover_region hand_over_region start_sync roll_out_update move_pods \
-  recover_rack recover_with_outdated_plan await_automatic_handover"
+run_isolated "run_steps install_cluster import_application recover_region hand_over_region start_sync $upgrade_steps roll_out_update move_pods \
+  recover_rack delete_host_network_pod refuse_namesakes change_probe recover_with_outdated_plan await_automatic_handover"

@@ -1,10 +1,11 @@
 // Command workload is each program of the application that power-cut.sh runs. It initializes, exits if a
 // dependency is missing, and otherwise serves. Without arguments it is a pod's sandbox.
 //
-// Usage: workload NAME [DEPENDENCY...]
+// Usage: [PORT=8080] workload NAME [DEPENDENCY...]
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
@@ -38,7 +39,7 @@ func main() {
 	}
 	checkError(os.WriteFile(filepath.Join(sharedDirectory, name+"@"+os.Getenv("POD")), []byte(os.Getenv("POD_IP")), 0o644))
 	recordEvent(name, "ready") // ahead of the listener, so that no dependent's start precedes it in the log
-	checkError(http.ListenAndServe(":"+port, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, name) })))
+	checkError(http.ListenAndServe(":"+cmp.Or(os.Getenv("PORT"), port), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, name) })))
 }
 
 func isServing(name string) bool {
