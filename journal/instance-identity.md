@@ -100,6 +100,8 @@ The price is one decision where a sibling moved away and was removed after the r
 Keeping those rows failed `TestIDsAreReusedWhileAnAgentIsDown`.
 Without UIDs the only fact is a row that names the directory. The machine's name in `last-launch` was tried too, and failed once a machine returned after the reuse of some of its rows.
 
+After 12 changes of `BenchmarkRepeatedChanges/daemon` the marks make the plan 15.7 MB instead of 15.3 MB. The user CPU time is 25.7 s with and without them (real, one run each, on a loaded host).
+
 A decision stayed in the plan, so `--new-data` also covered a later loss of the identity, and a chosen name could take a later sibling's directory. Clearing it at the next change leaves the time until then.
 The agent now ends it at the launch, by a file outside the directory. The decision has the ledger's generation, so repeating it is a new one.
 

@@ -243,7 +243,7 @@ func TestRollbackThatAddsARowOnAnUnaccountedMachineIsRefused(t *testing.T) {
 	l := newRunningLedger(t, regiontest.TwoMachines+"services: [{name: db, machines: [m1]}]")
 	l.expectActivation(l.stagePlan(func(successor *plan.Successor) { successor.Move(0, m2, 0) }), "")
 	earlier := l.plan
-	for _, services := range []string{"{name: db, machines: [m2]}", "{name: db, machines: [m2]}, {name: web, machines: [m2]}", "{name: web, machines: [m2]}"} {
+	for _, services := range []string{"{name: db, machines: [m2]}", "", "{name: web, machines: [m2]}"} {
 		l.applyWithReuse(regiontest.TwoMachines + "services: [" + services + "]")
 	}
 	l.startRecoveredLedger(l.buildRecoverySnapshot(l.State))
