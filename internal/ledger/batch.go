@@ -46,6 +46,7 @@ type Batch struct {
 	MaxSilence    time.Duration
 	Generation    region.Generation // raises the generation to this value
 	Durations     []StartDuration
+	Windows       []Window
 	FailureResets []region.InstanceID // their counts of failed attempts become 0
 	ObservedEdges []ObservedEdge
 	DroppedEdges  []ServicePair // observed edges that an instance has become ready without
@@ -73,7 +74,7 @@ func (b *Batch) IsEmpty() bool {
 	commandCount := b.Replacements.count() + len(b.Registrations) + len(b.Reports) + len(b.Suspensions) + len(b.Absences) + len(b.Demotions) + len(b.FailureResets) +
 		len(b.Confirmations) + len(b.Controls) + len(b.TrustChanges) + len(b.Durations) + len(b.Waivers) + len(b.Wave.Instances) + len(b.Preemptions) +
 		len(b.LocalWaivers) + len(b.Preparations) + b.PowerEvidence.count() + b.Gates.count() + len(b.SyncUpdates) +
-		len(b.ObservedEdges) + len(b.DroppedEdges) + len(b.Excuses) + len(b.AdvisoryPreemptions)
+		len(b.ObservedEdges) + len(b.DroppedEdges) + len(b.Windows) + len(b.Excuses) + len(b.AdvisoryPreemptions)
 	return commandCount == 0 && b.TermStart == TermContinued && b.Watermark == 0 && b.Generation == 0 && !b.ArmsAfterOutage && b.HoldDelay == 0 &&
 		b.PlanChunk == nil && b.PlanActivation == nil
 }
@@ -109,6 +110,8 @@ type Changes struct {
 	TermStarted      bool
 	BudgetChanged    bool
 	GenerationRaised bool
+	// Windows has the records that were stored or removed.
+	Windows []Window
 	// ReplacementGrantCount is the number of ReplacementCommands.Grants that took effect.
 	ReplacementGrantCount int
 	// UnplannedCallersChanged is set if those of any machine have.
@@ -212,6 +215,7 @@ func (s *State) applyDecisions(batch *Batch) {
 		s.changes.GenerationRaised = true
 	}
 	s.durations = s.durations.addRecords(batch.Durations)
+	s.applyWindows(batch.Windows)
 	s.applyObservedEdges(batch.ObservedEdges, batch.DroppedEdges)
 	for _, excuse := range batch.Excuses {
 		s.applyExcuse(excuse)

@@ -39,6 +39,7 @@ func (b *Batch) Encode() []byte {
 		MaxSilence:        int64(b.MaxSilence),
 		Generation:        uint32(b.Generation),
 		Durations:         encodeDurations(b.Durations),
+		Windows:           column.Map(b.Windows, encodeWindow),
 		FailureResets:     column.Convert[uint32](b.FailureResets),
 		ObservedEdges:     column.Map(b.ObservedEdges, ObservedEdge.encode),
 		DroppedEdges:      column.Map(b.DroppedEdges, ServicePair.encode),
@@ -85,11 +86,12 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 	registrations, registrationErr := DecodeRegistrations(message.Registrations, machineCount)
 	reports, reportErr := DecodeReports(message.Reports, machineCount)
 	durations, durationErr := decodeDurations(compiled, message.Durations)
+	windows, windowErr := decodeWindows(compiled, message.Windows)
 	preemptions, preemptionErr := decodePreemptions(compiled, message.Preemptions)
 	replacements, replacementErr := decodeReplacementCommands(compiled, message.Replacements)
 	evidence, evidenceErr := decodePowerEvidence(compiled, message.PowerEvidence)
 	gates, gateErr := decodeGateCommands(compiled, message.Gates)
-	if err := errors.Join(gateErr, evidenceErr, replacementErr, registrationErr, reportErr, preemptionErr, durationErr); err != nil {
+	if err := errors.Join(gateErr, evidenceErr, replacementErr, registrationErr, reportErr, preemptionErr, windowErr, durationErr); err != nil {
 		return nil, err
 	}
 	batch := &Batch{
@@ -103,6 +105,7 @@ func DecodeBatch(compiled *plan.Plan, data []byte) (*Batch, error) {
 		Watermark:     region.LedgerIndex(message.Watermark),
 		Generation:    region.Generation(message.Generation),
 		Durations:     durations,
+		Windows:       windows,
 		Replacements:  replacements,
 		PowerEvidence: evidence,
 		Gates:         gates,

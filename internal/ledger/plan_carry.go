@@ -32,7 +32,7 @@ func (s *State) carryRecords(next *plan.Plan) records {
 	resetReusedRows(&carried, reused, added)
 	s.carryStops(next, &carried, reused.Instances)
 	carried.lowered, carried.waivedMachines = s.carryMinReadies(next), s.carryWaivedMachines(next)
-	carried.observedEdges = s.carryObservedEdges(next)
+	carried.observedEdges, carried.windows = s.carryObservedEdges(next), s.carryWindows(next)
 	return carried
 }
 

@@ -32,6 +32,7 @@ func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 		return !compiled.HasService(duration.Service, lost.plan.Services[duration.Service].Name)
 	}))
 	s.observedEdges = lost.carryObservedEdges(compiled)
+	s.windows = lost.carryWindows(compiled)
 	s.KeepRestrictions(compiled, lost)
 	if lost.plan.Revision != compiled.Revision {
 		s.holdPossibleTakeovers(compiled)

@@ -63,6 +63,7 @@ func (s *Snapshot) Encode() []byte {
 		UnplannedCallers:    s.encodeUnplannedCallers(),
 		Plans:               s.plans.encode(),
 		Durations:           encodeDurations(s.ListDurations()),
+		Windows:             column.Map(s.windows, encodeWindow),
 		Chronology:          s.chronology.encode(),
 		Replacements:        s.encodeReplacements(),
 		LoweredMinReadies:   s.encodeMinReadies(),
@@ -116,6 +117,10 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		}
 	}
 	durations, err := decodeDurations(compiled, message.Durations)
+	if err != nil {
+		return nil, err
+	}
+	windows, err := decodeWindows(compiled, message.Windows)
 	if err != nil {
 		return nil, err
 	}
@@ -196,6 +201,7 @@ func RestoreState(compiled *plan.Plan, data []byte) (*State, error) {
 		waivers:        column.Convert[WaiverCause](message.WaiverCauses),
 		plans:          plans,
 		durations:      durationTable(nil).addRecords(durations),
+		windows:        windows,
 		chronology:     decodeChronology(message.Chronology),
 		replacements:   replacements,
 		preparations:   preparations,

@@ -62,6 +62,7 @@ type records struct {
 	budgets    []region.Milliwatts
 	waivers    []WaiverCause
 	durations  durationTable
+	windows    []Window // by ascending key; never modified, so copies may share it
 	chronology chronology
 	trust      pki.Trust
 	sync       SyncRecord

@@ -440,6 +440,7 @@ type LedgerBatch struct {
 	Durations           *StartDurations        `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	ObservedEdges       []*ObservedEdge        `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
 	DroppedEdges        []*ObservedEdge        `protobuf:"bytes,421,rep,name=dropped_edges,json=droppedEdges,proto3" json:"dropped_edges,omitempty"` // only service and dependency
+	Windows             []*Window              `protobuf:"bytes,55,rep,name=windows,proto3" json:"windows,omitempty"`
 	TrustChanges        []*TrustChange         `protobuf:"bytes,35,rep,name=trust_changes,json=trustChanges,proto3" json:"trust_changes,omitempty"`
 	SyncUpdates         []*SyncUpdate          `protobuf:"bytes,320,rep,name=sync_updates,json=syncUpdates,proto3" json:"sync_updates,omitempty"`
 	PlanChunk           *PlanChunk             `protobuf:"bytes,40,opt,name=plan_chunk,json=planChunk,proto3" json:"plan_chunk,omitempty"`
@@ -656,6 +657,13 @@ func (x *LedgerBatch) GetObservedEdges() []*ObservedEdge {
 func (x *LedgerBatch) GetDroppedEdges() []*ObservedEdge {
 	if x != nil {
 		return x.DroppedEdges
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
 	}
 	return nil
 }
@@ -1757,6 +1765,163 @@ func (x *StartDurations) GetMeans() []int64 {
 	return nil
 }
 
+// An inferred bound on concurrent starts, with the evidence for its latest cut. Times are in nanoseconds.
+type Window struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	IsOwn         bool                   `protobuf:"varint,2,opt,name=is_own,json=isOwn,proto3" json:"is_own,omitempty"`
+	State         uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	CutCount      uint32                 `protobuf:"varint,5,opt,name=cut_count,json=cutCount,proto3" json:"cut_count,omitempty"`
+	Deadline      int64                  `protobuf:"varint,6,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Signal        uint32                 `protobuf:"varint,7,opt,name=signal,proto3" json:"signal,omitempty"`
+	Load          uint32                 `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
+	LateCount     uint32                 `protobuf:"varint,9,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	ServiceCount  uint32                 `protobuf:"varint,10,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
+	Age           int64                  `protobuf:"varint,11,opt,name=age,proto3" json:"age,omitempty"`
+	Expected      int64                  `protobuf:"varint,12,opt,name=expected,proto3" json:"expected,omitempty"`
+	Index         uint64                 `protobuf:"varint,13,opt,name=index,proto3" json:"index,omitempty"`
+	Time          int64                  `protobuf:"varint,14,opt,name=time,proto3" json:"time,omitempty"`
+	Threshold     uint32                 `protobuf:"varint,15,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Window) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Window) GetIsOwn() bool {
+	if x != nil {
+		return x.IsOwn
+	}
+	return false
+}
+
+func (x *Window) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *Window) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Window) GetCutCount() uint32 {
+	if x != nil {
+		return x.CutCount
+	}
+	return 0
+}
+
+func (x *Window) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Window) GetSignal() uint32 {
+	if x != nil {
+		return x.Signal
+	}
+	return 0
+}
+
+func (x *Window) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *Window) GetLateCount() uint32 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+func (x *Window) GetServiceCount() uint32 {
+	if x != nil {
+		return x.ServiceCount
+	}
+	return 0
+}
+
+func (x *Window) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Window) GetExpected() int64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *Window) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Window) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Window) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
 // Times are nanoseconds of ledger time.
 type LedgerChronology struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1776,7 +1941,7 @@ type LedgerChronology struct {
 
 func (x *LedgerChronology) Reset() {
 	*x = LedgerChronology{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1953,7 @@ func (x *LedgerChronology) String() string {
 func (*LedgerChronology) ProtoMessage() {}
 
 func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[20]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1966,7 @@ func (x *LedgerChronology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChronology.ProtoReflect.Descriptor instead.
 func (*LedgerChronology) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerChronology) GetTime() int64 {
@@ -1889,7 +2054,7 @@ type StopRecords struct {
 
 func (x *StopRecords) Reset() {
 	*x = StopRecords{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2066,7 @@ func (x *StopRecords) String() string {
 func (*StopRecords) ProtoMessage() {}
 
 func (x *StopRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[21]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2079,7 @@ func (x *StopRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecords.ProtoReflect.Descriptor instead.
 func (*StopRecords) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StopRecords) GetInstanceIndexes() []uint64 {
@@ -1971,7 +2136,7 @@ type ArchivedRequests struct {
 
 func (x *ArchivedRequests) Reset() {
 	*x = ArchivedRequests{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2148,7 @@ func (x *ArchivedRequests) String() string {
 func (*ArchivedRequests) ProtoMessage() {}
 
 func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[22]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2161,7 @@ func (x *ArchivedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRequests.ProtoReflect.Descriptor instead.
 func (*ArchivedRequests) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchivedRequests) GetIdHashes() []uint64 {
@@ -2062,6 +2227,7 @@ type LedgerSnapshot struct {
 	UnplannedCallers       []*Callers                `protobuf:"bytes,200,rep,name=unplanned_callers,json=unplannedCallers,proto3" json:"unplanned_callers,omitempty"`
 	Durations              *StartDurations           `protobuf:"bytes,50,opt,name=durations,proto3" json:"durations,omitempty"`
 	ObservedEdges          []*ObservedEdge           `protobuf:"bytes,420,rep,name=observed_edges,json=observedEdges,proto3" json:"observed_edges,omitempty"`
+	Windows                []*Window                 `protobuf:"bytes,55,rep,name=windows,proto3" json:"windows,omitempty"`
 	Trust                  *Trust                    `protobuf:"bytes,35,opt,name=trust,proto3" json:"trust,omitempty"`
 	Sync                   *SyncRecord               `protobuf:"bytes,320,opt,name=sync,proto3" json:"sync,omitempty"`
 	Plans                  *PlanRecords              `protobuf:"bytes,40,opt,name=plans,proto3" json:"plans,omitempty"`
@@ -2074,7 +2240,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2252,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[23]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2265,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerSnapshot) GetFormatVersion() uint32 {
@@ -2375,6 +2541,13 @@ func (x *LedgerSnapshot) GetObservedEdges() []*ObservedEdge {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 func (x *LedgerSnapshot) GetTrust() *Trust {
 	if x != nil {
 		return x.Trust
@@ -2428,7 +2601,7 @@ type PowerEvidence_OffReading struct {
 
 func (x *PowerEvidence_OffReading) Reset() {
 	*x = PowerEvidence_OffReading{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2613,7 @@ func (x *PowerEvidence_OffReading) String() string {
 func (*PowerEvidence_OffReading) ProtoMessage() {}
 
 func (x *PowerEvidence_OffReading) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[24]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2679,7 @@ type LedgerSnapshot_Machine struct {
 
 func (x *LedgerSnapshot_Machine) Reset() {
 	*x = LedgerSnapshot_Machine{}
-	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2691,7 @@ func (x *LedgerSnapshot_Machine) String() string {
 func (*LedgerSnapshot_Machine) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_lumen_v1_ledger_proto_msgTypes[25]
+	mi := &file_lumen_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2704,7 @@ func (x *LedgerSnapshot_Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Machine.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Machine) Descriptor() ([]byte, []int) {
-	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
+	return file_lumen_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *LedgerSnapshot_Machine) GetStatus() uint32 {
@@ -2715,7 +2888,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0funplanned_ports\x18\x05 \x03(\rR\x0eunplannedPorts\"=\n" +
 	"\vLocalWaiver\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
-	"\bmachines\x18\x02 \x03(\rR\bmachines\"\x91\r\n" +
+	"\bmachines\x18\x02 \x03(\rR\bmachines\"\xbd\r\n" +
 	"\vLedgerBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2746,7 +2919,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x04time\x18\x1e \x01(\x03R\x04time\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12>\n" +
 	"\x0eobserved_edges\x18\xa4\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\robservedEdges\x12<\n" +
-	"\rdropped_edges\x18\xa5\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\fdroppedEdges\x12:\n" +
+	"\rdropped_edges\x18\xa5\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\fdroppedEdges\x12*\n" +
+	"\awindows\x187 \x03(\v2\x10.lumen.v1.WindowR\awindows\x12:\n" +
 	"\rtrust_changes\x18# \x03(\v2\x15.lumen.v1.TrustChangeR\ftrustChanges\x128\n" +
 	"\fsync_updates\x18\xc0\x02 \x03(\v2\x14.lumen.v1.SyncUpdateR\vsyncUpdates\x122\n" +
 	"\n" +
@@ -2854,7 +3028,25 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x0eStartDurations\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\rR\bservices\x12\x1c\n" +
 	"\testimates\x18\x02 \x03(\x03R\testimates\x12\x14\n" +
-	"\x05means\x18\x03 \x03(\x03R\x05means\"\xa3\x03\n" +
+	"\x05means\x18\x03 \x03(\x03R\x05means\"\x84\x03\n" +
+	"\x06Window\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x15\n" +
+	"\x06is_own\x18\x02 \x01(\bR\x05isOwn\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\rR\x05state\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tcut_count\x18\x05 \x01(\rR\bcutCount\x12\x1a\n" +
+	"\bdeadline\x18\x06 \x01(\x03R\bdeadline\x12\x16\n" +
+	"\x06signal\x18\a \x01(\rR\x06signal\x12\x12\n" +
+	"\x04load\x18\b \x01(\rR\x04load\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\t \x01(\rR\tlateCount\x12#\n" +
+	"\rservice_count\x18\n" +
+	" \x01(\rR\fserviceCount\x12\x10\n" +
+	"\x03age\x18\v \x01(\x03R\x03age\x12\x1a\n" +
+	"\bexpected\x18\f \x01(\x03R\bexpected\x12\x14\n" +
+	"\x05index\x18\r \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\x0e \x01(\x03R\x04time\x12\x1c\n" +
+	"\tthreshold\x18\x0f \x01(\rR\tthreshold\"\xa3\x03\n" +
 	"\x10LedgerChronology\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12!\n" +
 	"\foutage_index\x18\x02 \x01(\x04R\voutageIndex\x12\x1f\n" +
@@ -2878,7 +3070,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xc7\x16\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xf3\x16\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -2927,7 +3119,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"chronology\x12?\n" +
 	"\x11unplanned_callers\x18\xc8\x01 \x03(\v2\x11.lumen.v1.CallersR\x10unplannedCallers\x126\n" +
 	"\tdurations\x182 \x01(\v2\x18.lumen.v1.StartDurationsR\tdurations\x12>\n" +
-	"\x0eobserved_edges\x18\xa4\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\robservedEdges\x12%\n" +
+	"\x0eobserved_edges\x18\xa4\x03 \x03(\v2\x16.lumen.v1.ObservedEdgeR\robservedEdges\x12*\n" +
+	"\awindows\x187 \x03(\v2\x10.lumen.v1.WindowR\awindows\x12%\n" +
 	"\x05trust\x18# \x01(\v2\x0f.lumen.v1.TrustR\x05trust\x12)\n" +
 	"\x04sync\x18\xc0\x02 \x01(\v2\x14.lumen.v1.SyncRecordR\x04sync\x12+\n" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
@@ -2975,7 +3168,7 @@ func file_lumen_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_ledger_proto_rawDescData
 }
 
-var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_lumen_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*InstanceStates)(nil),           // 0: lumen.v1.InstanceStates
 	(*Registration)(nil),             // 1: lumen.v1.Registration
@@ -2997,22 +3190,23 @@ var file_lumen_v1_ledger_proto_goTypes = []any{
 	(*ReplacementRecord)(nil),        // 17: lumen.v1.ReplacementRecord
 	(*PreparationRecords)(nil),       // 18: lumen.v1.PreparationRecords
 	(*StartDurations)(nil),           // 19: lumen.v1.StartDurations
-	(*LedgerChronology)(nil),         // 20: lumen.v1.LedgerChronology
-	(*StopRecords)(nil),              // 21: lumen.v1.StopRecords
-	(*ArchivedRequests)(nil),         // 22: lumen.v1.ArchivedRequests
-	(*LedgerSnapshot)(nil),           // 23: lumen.v1.LedgerSnapshot
-	(*PowerEvidence_OffReading)(nil), // 24: lumen.v1.PowerEvidence.OffReading
-	(*LedgerSnapshot_Machine)(nil),   // 25: lumen.v1.LedgerSnapshot.Machine
-	(*Control)(nil),                  // 26: lumen.v1.Control
-	(*TrustChange)(nil),              // 27: lumen.v1.TrustChange
-	(*SyncUpdate)(nil),               // 28: lumen.v1.SyncUpdate
-	(*PlanChunk)(nil),                // 29: lumen.v1.PlanChunk
-	(*PlanActivation)(nil),           // 30: lumen.v1.PlanActivation
-	(*LedgerEvent)(nil),              // 31: lumen.v1.LedgerEvent
-	(*Trust)(nil),                    // 32: lumen.v1.Trust
-	(*SyncRecord)(nil),               // 33: lumen.v1.SyncRecord
-	(*PlanRecords)(nil),              // 34: lumen.v1.PlanRecords
-	(*LoweredMinReady)(nil),          // 35: lumen.v1.LoweredMinReady
+	(*Window)(nil),                   // 20: lumen.v1.Window
+	(*LedgerChronology)(nil),         // 21: lumen.v1.LedgerChronology
+	(*StopRecords)(nil),              // 22: lumen.v1.StopRecords
+	(*ArchivedRequests)(nil),         // 23: lumen.v1.ArchivedRequests
+	(*LedgerSnapshot)(nil),           // 24: lumen.v1.LedgerSnapshot
+	(*PowerEvidence_OffReading)(nil), // 25: lumen.v1.PowerEvidence.OffReading
+	(*LedgerSnapshot_Machine)(nil),   // 26: lumen.v1.LedgerSnapshot.Machine
+	(*Control)(nil),                  // 27: lumen.v1.Control
+	(*TrustChange)(nil),              // 28: lumen.v1.TrustChange
+	(*SyncUpdate)(nil),               // 29: lumen.v1.SyncUpdate
+	(*PlanChunk)(nil),                // 30: lumen.v1.PlanChunk
+	(*PlanActivation)(nil),           // 31: lumen.v1.PlanActivation
+	(*LedgerEvent)(nil),              // 32: lumen.v1.LedgerEvent
+	(*Trust)(nil),                    // 33: lumen.v1.Trust
+	(*SyncRecord)(nil),               // 34: lumen.v1.SyncRecord
+	(*PlanRecords)(nil),              // 35: lumen.v1.PlanRecords
+	(*LoweredMinReady)(nil),          // 36: lumen.v1.LoweredMinReady
 }
 var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: lumen.v1.Registration.inventory:type_name -> lumen.v1.InstanceStates
@@ -3021,47 +3215,49 @@ var file_lumen_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: lumen.v1.LedgerBatch.registrations:type_name -> lumen.v1.Registration
 	2,  // 4: lumen.v1.LedgerBatch.reports:type_name -> lumen.v1.Reports
 	4,  // 5: lumen.v1.LedgerBatch.local_waivers:type_name -> lumen.v1.LocalWaiver
-	26, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
+	27, // 6: lumen.v1.LedgerBatch.controls:type_name -> lumen.v1.Control
 	19, // 7: lumen.v1.LedgerBatch.durations:type_name -> lumen.v1.StartDurations
 	6,  // 8: lumen.v1.LedgerBatch.observed_edges:type_name -> lumen.v1.ObservedEdge
 	6,  // 9: lumen.v1.LedgerBatch.dropped_edges:type_name -> lumen.v1.ObservedEdge
-	27, // 10: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
-	28, // 11: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
-	29, // 12: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
-	30, // 13: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
-	16, // 14: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
-	11, // 15: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
-	12, // 16: lumen.v1.LedgerBatch.advisory_preemptions:type_name -> lumen.v1.AdvisoryPreemption
-	13, // 17: lumen.v1.LedgerBatch.excuses:type_name -> lumen.v1.Excuses
-	8,  // 18: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
-	7,  // 19: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
-	24, // 20: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
-	21, // 21: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
-	22, // 22: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
-	25, // 23: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
-	4,  // 24: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
-	14, // 25: lumen.v1.LedgerSnapshot.attempt_records:type_name -> lumen.v1.AttemptRecord
-	15, // 26: lumen.v1.LedgerSnapshot.unready_restarts:type_name -> lumen.v1.UnreadyRestart
-	31, // 27: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
-	20, // 28: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
-	3,  // 29: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
-	19, // 30: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
-	6,  // 31: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
-	32, // 32: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
-	33, // 33: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
-	34, // 34: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
-	17, // 35: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
-	18, // 36: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
-	35, // 37: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
-	9,  // 38: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
-	9,  // 39: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
-	9,  // 40: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
-	10, // 41: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	20, // 10: lumen.v1.LedgerBatch.windows:type_name -> lumen.v1.Window
+	28, // 11: lumen.v1.LedgerBatch.trust_changes:type_name -> lumen.v1.TrustChange
+	29, // 12: lumen.v1.LedgerBatch.sync_updates:type_name -> lumen.v1.SyncUpdate
+	30, // 13: lumen.v1.LedgerBatch.plan_chunk:type_name -> lumen.v1.PlanChunk
+	31, // 14: lumen.v1.LedgerBatch.plan_activation:type_name -> lumen.v1.PlanActivation
+	16, // 15: lumen.v1.LedgerBatch.replacements:type_name -> lumen.v1.ReplacementCommands
+	11, // 16: lumen.v1.LedgerBatch.preemptions:type_name -> lumen.v1.Preemption
+	12, // 17: lumen.v1.LedgerBatch.advisory_preemptions:type_name -> lumen.v1.AdvisoryPreemption
+	13, // 18: lumen.v1.LedgerBatch.excuses:type_name -> lumen.v1.Excuses
+	8,  // 19: lumen.v1.LedgerBatch.power_evidence:type_name -> lumen.v1.PowerEvidence
+	7,  // 20: lumen.v1.LedgerBatch.gates:type_name -> lumen.v1.GateCommands
+	25, // 21: lumen.v1.PowerEvidence.off_readings:type_name -> lumen.v1.PowerEvidence.OffReading
+	22, // 22: lumen.v1.LedgerSnapshot.stops:type_name -> lumen.v1.StopRecords
+	23, // 23: lumen.v1.LedgerSnapshot.archived_requests:type_name -> lumen.v1.ArchivedRequests
+	26, // 24: lumen.v1.LedgerSnapshot.machines:type_name -> lumen.v1.LedgerSnapshot.Machine
+	4,  // 25: lumen.v1.LedgerSnapshot.local_waivers:type_name -> lumen.v1.LocalWaiver
+	14, // 26: lumen.v1.LedgerSnapshot.attempt_records:type_name -> lumen.v1.AttemptRecord
+	15, // 27: lumen.v1.LedgerSnapshot.unready_restarts:type_name -> lumen.v1.UnreadyRestart
+	32, // 28: lumen.v1.LedgerSnapshot.events:type_name -> lumen.v1.LedgerEvent
+	21, // 29: lumen.v1.LedgerSnapshot.chronology:type_name -> lumen.v1.LedgerChronology
+	3,  // 30: lumen.v1.LedgerSnapshot.unplanned_callers:type_name -> lumen.v1.Callers
+	19, // 31: lumen.v1.LedgerSnapshot.durations:type_name -> lumen.v1.StartDurations
+	6,  // 32: lumen.v1.LedgerSnapshot.observed_edges:type_name -> lumen.v1.ObservedEdge
+	20, // 33: lumen.v1.LedgerSnapshot.windows:type_name -> lumen.v1.Window
+	33, // 34: lumen.v1.LedgerSnapshot.trust:type_name -> lumen.v1.Trust
+	34, // 35: lumen.v1.LedgerSnapshot.sync:type_name -> lumen.v1.SyncRecord
+	35, // 36: lumen.v1.LedgerSnapshot.plans:type_name -> lumen.v1.PlanRecords
+	17, // 37: lumen.v1.LedgerSnapshot.replacements:type_name -> lumen.v1.ReplacementRecord
+	18, // 38: lumen.v1.LedgerSnapshot.preparations:type_name -> lumen.v1.PreparationRecords
+	36, // 39: lumen.v1.LedgerSnapshot.lowered_min_readies:type_name -> lumen.v1.LoweredMinReady
+	9,  // 40: lumen.v1.LedgerSnapshot.Machine.present_boot:type_name -> lumen.v1.MachineContact
+	9,  // 41: lumen.v1.LedgerSnapshot.Machine.previous_boot:type_name -> lumen.v1.MachineContact
+	9,  // 42: lumen.v1.LedgerSnapshot.Machine.earlier_boot:type_name -> lumen.v1.MachineContact
+	10, // 43: lumen.v1.LedgerSnapshot.Machine.reboot_loop:type_name -> lumen.v1.RebootLoop
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_ledger_proto_init() }
@@ -3079,7 +3275,7 @@ func file_lumen_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_ledger_proto_rawDesc), len(file_lumen_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
