@@ -17,7 +17,7 @@ func findViolation(importer, imported string, isDirect bool) string {
 	isTestSupport := isIn(importer, "testsupport") || strings.HasSuffix(importer, "test")
 	isProduction := !isTestSupport && !isIn(importer, "rehearsal") && !isIn(importer, "cli") &&
 		!slices.Contains([]string{"lumen.example/lumen.git/cmd/lumen", "lumen.example/lumen.git/benchmarks/soak", "lumen.example/lumen.git/benchmarks/small",
-			"lumen.example/lumen.git/benchmarks/lostmachines", "lumen.example/lumen.git/benchmarks/changes"}, importer)
+			"lumen.example/lumen.git/benchmarks/lostmachines", "lumen.example/lumen.git/benchmarks/changes", "lumen.example/lumen.git/benchmarks/overload"}, importer)
 	switch {
 	case isProduction && isIn(imported, "rehearsal"):
 		return "ledger nodes and agents must not see the scenario"

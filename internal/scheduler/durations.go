@@ -33,7 +33,7 @@ type durationSample struct {
 	unfinished    []sampledStart
 	finishedTotal time.Duration
 	finishedCount int
-	isCold        bool          // the service had no ready instance at the first grant
+	isCold        bool          // the service had no ready instance at the first grant, and no sign of an overload
 	priorRecord   time.Duration // the ledger's record at that grant, or 0
 }
 
@@ -51,7 +51,7 @@ func (s *durationSampler) beginSample(id region.InstanceID) {
 		return
 	}
 	if count == 0 {
-		sample.isCold, sample.priorRecord = s.state.ReadySet().CountReady(service) == 0, 0
+		sample.isCold, sample.priorRecord = s.state.ReadySet().CountReady(service) == 0 && !s.mayBeSlowed(service), 0
 		if s.state.HasRecordedDuration(service) {
 			sample.priorRecord = s.state.GetExpectedDuration(service)
 		}
@@ -72,6 +72,14 @@ func (s *durationSampler) endSample(id region.InstanceID, isReady bool) {
 	}
 	sample.unfinished = slices.Delete(sample.unfinished, index, index+1)
 	s.instances[id].isSampled = false
+}
+
+// discardSample makes the next starts of a service a new sample.
+func (s *durationSampler) discardSample(service region.ServiceID) {
+	for _, start := range s.samples[service].unfinished {
+		s.instances[start.instance].isSampled = false
+	}
+	s.samples[service] = durationSample{}
 }
 
 // restart makes the next starts a new sample. A service that has lost all instances starts cold again.

@@ -18,7 +18,7 @@ type blockedGroup struct {
 func (s *Scheduler) chooseGroup(ranked task) {
 	service := ranked.service
 	// A second try in one pass would hold the capacity twice.
-	if s.services[service].groupPass == s.wave.passCount {
+	if s.services[service].groupPass == s.wave.passCount || s.services[service].startingCount == 0 && s.hasFullWindow(service) {
 		return
 	}
 	s.services[service].groupPass = s.wave.passCount

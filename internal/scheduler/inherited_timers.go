@@ -18,6 +18,9 @@ type Timers struct {
 	soft    softTimers
 	ranker  rankerTimers
 
+	estimateErrors estimateErrors
+	windows        []*window
+
 	startTimes, backoffEnds, preparationOverdueTimes []timedGrant
 	stableTimes, earlyExitEnds                       []timedGrant
 	dueResets                                        []region.Grant
@@ -43,7 +46,7 @@ type rankerTimers struct {
 // TakeTimers returns the argument of InheritTimers. The scheduler must not be used afterwards.
 func (s *Scheduler) TakeTimers() *Timers {
 	t := &Timers{
-		speed: s.speed, silence: s.silence, soft: s.softEdges.takeTimers(),
+		speed: s.speed, silence: s.silence, soft: s.softEdges.takeTimers(), estimateErrors: s.lateness.estimateErrors,
 		orderTimes: s.preemption.orderTimes, replacements: s.replacer.tracked, yieldTime: s.yield.time, observed: s.observed.takeTimers(),
 	}
 	if t.yieldTime == clock.Never && s.yield.machines.Any() {
@@ -54,6 +57,9 @@ func (s *Scheduler) TakeTimers() *Timers {
 		t.ranker.activity, t.ranker.phases = ranker.forecast.activity, ranker.phases.phaseProgress
 	case *barrierRanker:
 		t.ranker.barrierDeadline = ranker.deadline
+	}
+	for _, w := range s.windows.open {
+		t.windows = append(t.windows, w.window)
 	}
 	s.takeAttemptTimers(t)
 	s.takeResetTimers(t)
@@ -92,6 +98,8 @@ func (s *Scheduler) InheritTimers(now clock.Instant, t *Timers) {
 	}
 	s.inheritObservedTimers(now, t.observed)
 	s.inheritAttemptTimers(t)
+	s.inheritLateness(t)
+	s.inheritLimits(t.windows)
 	s.inheritResetTimers(now, t)
 	for _, id := range s.state.ListReplacements() {
 		s.inheritReplacementTimers(id, t)

@@ -28,5 +28,6 @@ func (s *Scheduler) AdoptState(now clock.Instant, state *ledger.State, missed *l
 		s.requestUpdate(now, true)
 	}
 	s.observeAllReplacements(now)
+	s.loadWindows(now)
 	s.Observe(now, changes)
 }

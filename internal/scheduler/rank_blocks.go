@@ -44,7 +44,7 @@ func (s *rankedStarts) canSkipBlock(index int) bool {
 	}
 	_, hasOpenDomain := s.candidates.findOpenDomain(block.domainMask, 0)
 	return !hasOpenDomain && !slices.ContainsFunc(block.limited, func(limited limitedService) bool {
-		return s.state.CheckStartLimits(limited.service) != limited.rejection
+		return s.checkStartLimits(limited.service) != limited.rejection
 	})
 }
 
@@ -55,7 +55,7 @@ func (s *rankedStarts) summarizeBlock(index int) {
 	for rank := range s.listEligibleRanks(index) {
 		service := s.tasks[rank].service
 		// A group holds capacity while it waits for a limit.
-		if rejection := s.state.CheckStartLimits(service); rejection.Reason != ledger.ReasonNone && s.plan.Services[service].StartTogether == manifest.TogetherNone {
+		if rejection := s.checkStartLimits(service); rejection.Reason != ledger.ReasonNone && s.plan.Services[service].StartTogether == manifest.TogetherNone {
 			if rejection.Reason == ledger.ReasonServiceLimit || !slices.ContainsFunc(block.limited, func(other limitedService) bool { return other.rejection == rejection }) {
 				block.limited = append(block.limited, limitedService{service, rejection})
 			}

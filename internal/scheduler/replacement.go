@@ -94,6 +94,7 @@ func (s *Scheduler) observeReplacement(now clock.Instant, id region.InstanceID) 
 	record, exists := s.state.GetInstance(id), s.state.HasReplacement(id)
 	tracked, wasTracked := r.tracked[id]
 	s.observeReplacementAdmission(now, id)
+	s.services[service].addReplacementStarts(countChange(tracked.record.Phase == region.PhaseStarting, exists && record.Phase == region.PhaseStarting))
 	if tracked.record.Phase.IsOpen() && !record.Phase.IsOpen() {
 		s.unparkOriginals(id)
 	}
@@ -272,7 +273,7 @@ func (s *Scheduler) chooseReplacements(now clock.Instant) {
 			continue
 		}
 		for _, id := range r.needs[region.ServiceID(service)].pending {
-			if now >= r.tracked[id].backoffEnd {
+			if now >= r.tracked[id].backoffEnd && !s.hasFullWindow(region.ServiceID(service)) {
 				s.tryReplacement(now, id)
 			}
 		}
@@ -284,6 +285,7 @@ func (s *Scheduler) tryReplacement(now clock.Instant, id region.InstanceID) {
 	switch rejection := s.checkStart(id); rejection.Reason {
 	case ledger.ReasonNone:
 		r.trial.Charge(id)
+		s.services[s.plan.GetServiceID(id)].addReplacementStarts(+1) // until the end of the pass
 		r.commands.Grants = append(r.commands.Grants, id)
 	case ledger.ReasonGeneration:
 		s.retries.hasAwaitingReplacement = true

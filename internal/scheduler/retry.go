@@ -122,7 +122,7 @@ func (s *Scheduler) chooseUrgentRetries(ranked task) {
 	if len(service.urgentRetries) == 0 || ranked.activeLimit > 0 && s.state.ReadySet().IsServiceReady(id) {
 		return
 	}
-	if s.state.CheckStartLimits(id).Reason != ledger.ReasonNone {
+	if s.checkStartLimits(id).Reason != ledger.ReasonNone {
 		return
 	}
 	s.chooseRetries(service.urgentRetries)
@@ -154,7 +154,7 @@ func (s *Scheduler) chooseRetries(instances []region.InstanceID) {
 			continue
 		}
 		service := s.plan.Instances[id].Service
-		if !s.services[service].isGateOpen || s.services[service].isTrialFull() || s.state.CheckStartLimits(service).Reason != ledger.ReasonNone {
+		if !s.services[service].isGateOpen || s.services[service].isTrialFull() || s.checkStartLimits(service).Reason != ledger.ReasonNone {
 			continue
 		}
 		s.countStep()

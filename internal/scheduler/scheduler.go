@@ -44,6 +44,9 @@ type Scheduler struct {
 	preparer     *preparer
 	observed     observation
 
+	lateness lateness
+	windows  windows
+
 	parking       parking
 	keptStarts    keptStarts
 	backlogs      bitset.BitSet // by machine; see SetLaunchBacklog
@@ -67,6 +70,8 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		wave:       wave{trial: state.NewTrial(), overdueWaiters: map[region.DomainID]overdueWaiter{}},
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
+		lateness:   newLateness(now, tracked),
+		windows:    newWindows(compiled),
 		needsPass:  true,
 		observed:   newObservation(state),
 		preemption: newPreemption(state),
@@ -99,6 +104,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		}
 	}
 	s.observeAllReplacements(now)
+	s.loadWindows(now)
 	s.updateAdmittedSet(now)
 	s.softEdges.updateTimers(now)
 	return s
@@ -106,6 +112,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 
 // Observe takes the changes of one applied entry.
 func (s *Scheduler) Observe(now clock.Instant, changes *ledger.Changes) {
+	s.observeWindows(now, changes)
 	for id := range ledger.PrefetchInstances(s.state, changes.Instances, s.instances) {
 		// A removed instance has no slot among the candidates, and counts toward no service.
 		if !s.plan.Instances[id].IsRemoved {
@@ -210,6 +217,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 	if now >= s.updateTime {
 		s.updateAdmittedSet(now)
 	}
+	s.reviewWindows(now, batch)
 	s.decideReplacements(now)
 	defer func() { batch.Replacements = s.replacer.commands }()
 	postponesWave := s.endYieldPlacement(now)
@@ -237,7 +245,7 @@ func (s *Scheduler) FillBatch(now clock.Instant, batch *ledger.Batch) {
 
 // GetDeadline returns when FillBatch may have something to add without a change of the ledger.
 func (s *Scheduler) GetDeadline() clock.Instant {
-	return min(s.getPassDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
+	return min(s.getPassDeadline(), s.getReviewDeadline(), s.overdueTimes.GetDeadline(), s.retries.backoffs.GetDeadline(), s.retries.resets.getDeadline(),
 		s.retries.getGenerationDeadline(), s.softEdges.getDeadline(), s.updateTime, s.getPreemptionDeadline(),
 		s.silence.getDeadline(), s.yield.time, s.replacer.getDeadline(), s.callerRounds.nextTime, s.preparer.getOverdueDeadline(),
 		s.observed.reviewTime)

@@ -38,7 +38,7 @@ func (s *Scheduler) chooseBeyondShare(now clock.Instant) {
 		service, tracked := s.plan.Instances[id].Service, &s.instances[id]
 		hasReadyInstance := s.state.ReadySet().CountReady(service) > 0
 		isAllowed := (hasReadyInstance || s.mayExceedShare(service)) && s.services[service].isGateOpen && !tracked.isProposed && tracked.backoffGeneration == 0 &&
-			s.checkStart(id).Reason == ledger.ReasonNone
+			s.checkStart(id).Reason == ledger.ReasonNone && !s.hasFullWindow(service)
 		for needed := range s.shares.listClaims(id, startingCondition) {
 			isAllowed = isAllowed && (hasReadyInstance || !isNeeded.Test(uint(needed.resource)) || !s.shares.isExceeded(s.plan.Instances[id], needed, true))
 		}

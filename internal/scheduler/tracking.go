@@ -64,6 +64,8 @@ func (c condition) isFinished() bool { return !c.isPending() && c.phase != regio
 
 func (c condition) isIdle() bool { return c.phase == region.PhaseIdle && c.isConfirmed }
 
+func (c condition) isUnready() bool { return c.phase.IsUnready() && c.isConfirmed }
+
 // isUnfinished reports whether the instance is starting, or may get a grant without an operator or a boot.
 func (c condition) isUnfinished() bool {
 	return c.isConfirmed && !c.isFinished() && !c.isHeld
@@ -76,6 +78,7 @@ type trackedInstance struct {
 	condition
 	backoffGeneration region.Generation // of the failed attempt whose backoff is running, or 0
 	lossGeneration    region.Generation // in which it last stopped being ready
+	cohort            uint32            // its number while lateness times the start, or 0
 	failures          uint16
 	loss              lossCause
 	wasOverdue        bool // its last attempt failed after it had become overdue
@@ -107,6 +110,10 @@ type trackedService struct {
 	groupPass       uint64                          // the last pass that tried it as a group
 	domainCounts    map[region.DomainID]localCounts // nil until countInDomain needs it
 
+	windows               []*serviceWindow // those that bound its starts
+	replacementStartCount int32
+	unreadyCount          int32 // on confirmed machines: instances that fail their probes after they were ready
+
 	exceedsMachineLimits bool // set for groups only
 }
 
@@ -122,7 +129,13 @@ func (s *Scheduler) observeRecord(now clock.Instant, id region.InstanceID) {
 func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	tracked, record := &s.instances[id], s.state.GetInstance(id)
 	isStarting := record.Phase == region.PhaseStarting
+	if tracked.cohort != 0 {
+		s.observeStartEnd(now, id, record)
+	}
 	if isStarting && !tracked.hasOverdueTimer {
+		if tracked.cohort == 0 && s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine) {
+			s.lateness.joinCohort(now, id)
+		}
 		s.preemption.startTimes[id] = now
 		s.startOverdueTimer(now, region.Grant{Instance: id, Generation: record.Generation})
 	}
@@ -196,12 +209,14 @@ func (s *Scheduler) setCondition(id region.InstanceID, current condition) {
 			s.services[service].pooledIdleCount += change
 		}
 	}
+	s.services[service].unreadyCount += countChange(previous.isUnready(), current.isUnready())
 	change := countChange(previous.isActive(), current.isActive())
 	s.services[service].activeCount += change
 	if change < 0 {
 		s.refreshEligibility(service)
 		if s.services[service].activeCount == 0 {
 			s.samples[service].restart()
+			s.lateness.progress[service].forgetDurations()
 		}
 	}
 }
@@ -215,6 +230,7 @@ func (s *trackedState) countCondition(id region.InstanceID, counted condition, s
 	service := &s.services[s.plan.Instances[id].Service]
 	if counted.phase == region.PhaseStarting && counted.isConfirmed {
 		service.startingCount += sign
+		service.addWindowLoad(sign)
 		if counted.isFailing {
 			s.failingStartCounts[s.plan.Instances[id].Machine] += sign
 		}

@@ -81,6 +81,7 @@ func (s *Scheduler) chooseWave(now clock.Instant) []region.InstanceID {
 	s.replacer.trial.RollBack(0)
 	for _, id := range s.replacer.commands.Grants { // the ledger reports no change if it rejects one
 		s.unparkMachine(s.state.GetPlacement(id).Machine)
+		s.services[s.plan.GetServiceID(id)].addReplacementStarts(-1)
 	}
 	return s.wave.instances
 }
@@ -136,7 +137,7 @@ func (s *Scheduler) chooseTask(ranked task) {
 
 // chooseInstances chooses single instances of a task until no more is admissible.
 func (s *Scheduler) chooseInstances(ranked task) {
-	for !s.isSatisfied(ranked) && s.state.CheckStartLimits(ranked.service).Reason == ledger.ReasonNone {
+	for !s.isSatisfied(ranked) && s.checkStartLimits(ranked.service).Reason == ledger.ReasonNone {
 		id, found := s.candidates.findNext(ranked.service)
 		if !found {
 			return

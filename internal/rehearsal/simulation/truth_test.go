@@ -198,7 +198,7 @@ func TestSlowdownCurveIsReplaceable(t *testing.T) {
 // 40 clients of a capacity of 20 have done 7.5 s of work at the collapse, and do the other 2.5 s at a rate of (2/40)².
 func TestCollapse(t *testing.T) {
 	for _, failsProbes := range []bool{false, true} {
-		config := loadTables(t, formatHerd("machines: [m1]", "depends_on: [db]", 40), tables{"capacities": fmt.Sprint("db,20,1.5,45,", failsProbes)})
+		config := disableInference(loadTables(t, formatHerd("machines: [m1]", "depends_on: [db]", 40), tables{"capacities": fmt.Sprint("db,20,1.5,45,", failsProbes)}))
 		unreadyCount := 0
 		config.Recorder = func(event history.Event) {
 			if event.Kind == history.ProcessUnready {
@@ -234,7 +234,7 @@ func TestCollapseNeedsConsecutiveSecondsAboveItsRatio(t *testing.T) {
 }
 
 func TestFailingProbesKeepWaitingStartsInACollapse(t *testing.T) {
-	run := runTraced(t, loadTables(t, formatHerd("machines: [m1]", "", 40), tables{"capacities": "db,20,1.5,,true", "dependencies": "app,db,wait,"}))
+	run := runTraced(t, disableInference(loadTables(t, formatHerd("machines: [m1]", "", 40), tables{"capacities": "db,20,1.5,,true", "dependencies": "app,db,wait,"})))
 	if len(run.Collapses) != 1 || run.Collapses[0].EndSeconds != nil || run.ServicesUnserved != 2 || !strings.Contains(run.RootCauses[0].Cause, "collapsed") {
 		t.Errorf("expected a collapse without an end:\n%s", formatResult(run.Result))
 	}
@@ -243,22 +243,22 @@ func TestFailingProbesKeepWaitingStartsInACollapse(t *testing.T) {
 // P1.
 func TestFailingProbesCloseTheGate(t *testing.T) {
 	const late = "- {name: late, start_estimate: 10s, machines: [m1], depends_on: [db, slow]}\n- {name: slow, start_estimate: 100s, machines: [m1]}"
-	runTraced(t, loadTables(t, formatHerd("machines: [m1]", "depends_on: [db]", 40)+late, tables{"capacities": "db,20,1.5,45,true"})).expectTimes("start late/0", 1085)
+	runTraced(t, disableInference(loadTables(t, formatHerd("machines: [m1]", "depends_on: [db]", 40)+late, tables{"capacities": "db,20,1.5,45,true"}))).expectTimes("start late/0", 1085)
 }
 
 // The starts that are the load need the new process, which cannot pass its probes while they last.
 func TestInstanceThatStartsInACollapseAddsCapacity(t *testing.T) {
 	const late = "- {name: late, start_estimate: 10s, machines: [m1], depends_on: [db, slow]}\n- {name: slow, start_estimate: 100s, machines: [m1]}"
-	run := runTraced(t, loadTables(t, formatHerd("machines: [m1], warmup: 20s", "depends_on: [db]", 40)+late, tables{
+	run := runTraced(t, disableInference(loadTables(t, formatHerd("machines: [m1], warmup: 20s", "depends_on: [db]", 40)+late, tables{
 		"capacities": "db,20,1.5,45,true", "faults": "{at: 200s, action: kill_instance, service: db}",
-	}))
+	})))
 	// For the 10 s of the restart the rate is a quarter of that in TestCollapse.
 	run.expectTimes("ready app/0", 1040+7.5)
 	run.expectTimes("start late/0", 1047.5+45)
 }
 
 func TestFailingProbesCauseARestartAfterUnreadyTimeout(t *testing.T) {
-	run := runTraced(t, loadTables(t, formatHerd("machines: [m1], unready_timeout: 10m", "depends_on: [db]", 40), tables{"capacities": "db,20,1.5,45,true"}))
+	run := runTraced(t, disableInference(loadTables(t, formatHerd("machines: [m1], unready_timeout: 10m", "depends_on: [db]", 40), tables{"capacities": "db,20,1.5,45,true"})))
 	run.expectTimes("exit db/0", 40+15+600)
 }
 

@@ -20,7 +20,7 @@ const (
 
 // addCapacities limits some of the services with the most dependents, and for each a chain of its dependencies.
 func (g *generator) addCapacities(actual *scenario.Scenario) {
-	services := correctManifest(g.declared, actual).Services
+	services := CorrectManifest(g.declared, actual).Services
 	bursts := g.countLargestBursts(services)
 	canLimit := func(id region.ServiceID) bool {
 		return bursts[id] > 0 && services[id].Type == manifest.TypeDaemon && services[id].MaxDependentStarts == 0

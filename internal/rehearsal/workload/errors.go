@@ -62,8 +62,8 @@ func (g *generator) slowServices(actual *scenario.Scenario) {
 	}
 }
 
-// correctManifest returns declared with the edges, watts and wiring of actual, and with limits that fit its capacities.
-func correctManifest(declared *manifest.Manifest, actual *scenario.Scenario) *manifest.Manifest {
+// CorrectManifest returns declared with the edges, watts and wiring of actual, and with limits that fit its capacities.
+func CorrectManifest(declared *manifest.Manifest, actual *scenario.Scenario) *manifest.Manifest {
 	corrected := *declared
 	corrected.Services, corrected.Machines = slices.Clone(declared.Services), slices.Clone(declared.Machines)
 	for _, row := range actual.Dependencies {

@@ -38,7 +38,7 @@ func findDistance(services []manifest.Service, from, to region.ServiceID, includ
 func checkErrorPatterns(t *testing.T, seed uint64) {
 	declared, actual := generateOrFail(t, Options{Seed: seed, Scale: 0.1, HardCycles: 3, Errors: ListErrors()})
 	_, plain := generateOrFail(t, Options{Seed: seed, Scale: 0.1, HardCycles: 3})
-	corrected := correctManifest(declared, actual)
+	corrected := CorrectManifest(declared, actual)
 	declaredLayout, trueLayout := topology.New(declared), topology.New(corrected)
 	counts := map[string]int{"hidden soft cycle of 2": 0, "hidden soft cycle of 4 or more": 0}
 	count := func(pattern string, occurs bool) {
@@ -126,7 +126,7 @@ func TestErrorsLeaveTheRegionStartable(t *testing.T) {
 			t.Fatal("equal options gave different scenarios")
 		}
 		expected := measure.Analyze(topology.New(plain), plainScenario).Reachable
-		for _, region := range []*manifest.Manifest{declared, correctManifest(declared, actual)} {
+		for _, region := range []*manifest.Manifest{declared, CorrectManifest(declared, actual)} {
 			for id, isReachable := range measure.Analyze(topology.New(region), actual).Reachable {
 				if expected[id] && !isReachable {
 					t.Fatalf("service %s cannot reach min_ready", declared.Services[id].Name)

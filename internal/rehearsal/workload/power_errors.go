@@ -96,7 +96,7 @@ func (g *generator) addRecharges(power *scenario.Power, leaves []region.DomainID
 // assignRatings raises each budget until the true region fits it, and makes it the rating.
 func (g *generator) assignRatings(actual *scenario.Scenario, recharges []region.Milliwatts) {
 	domains := g.declared.Domains
-	for index, demand := range sumDemands(correctManifest(g.declared, actual)) {
+	for index, demand := range sumDemands(CorrectManifest(g.declared, actual)) {
 		id := region.DomainID(index)
 		needed := max(scaleWatts(demand.steadyWatts+recharges[id], ratingMargin), demand.steadyWatts+demand.largestStart)
 		row := actual.Power.Domains[id]

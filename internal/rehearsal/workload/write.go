@@ -30,7 +30,7 @@ func WriteRegion(outputDirectory string, options Options) (manifestPath, scenari
 		return "", "", err
 	}
 	if len(options.Errors) > 0 {
-		if err := manifest.WriteVariant(outputDirectory, TruePrefix, correctManifest(declared, actual)); err != nil {
+		if err := manifest.WriteVariant(outputDirectory, TruePrefix, CorrectManifest(declared, actual)); err != nil {
 			return "", "", err
 		}
 	}
