@@ -59,16 +59,12 @@ func (s *Scheduler) hasWaitingInstance(id region.ServiceID) bool {
 
 // isServiceLimitContended reports whether a limit that covers all starts of a service keeps another instance waiting.
 func (s *Scheduler) isServiceLimitContended(id region.ServiceID) bool {
-	switch rejection := s.state.CheckStartLimits(id); rejection.Reason {
-	case ledger.ReasonServiceLimit:
-		return s.hasWaitingInstance(id)
-	case ledger.ReasonDependentLimit:
-		return slices.ContainsFunc(s.plan.Services[rejection.Service].Dependents, func(edge plan.EdgeID) bool {
-			return !s.plan.Edges[edge].Soft && s.hasWaitingInstance(s.plan.Edges[edge].From)
+	isContended := func(limit manifest.DependentLimitID) bool {
+		return s.state.CountLimitHolders(limit) >= s.plan.GetDependentLimit(limit) && slices.ContainsFunc(s.plan.Services[limit.Service()].Dependents, func(edge plan.EdgeID) bool {
+			return (limit.IsLoad() || !s.plan.Edges[edge].Soft) && s.hasWaitingInstance(s.plan.Edges[edge].From)
 		})
-	default:
-		return false
 	}
+	return s.state.CheckStartLimits(id).Reason == ledger.ReasonServiceLimit && s.hasWaitingInstance(id) || slices.ContainsFunc(s.state.ListDependentLimits(id), isContended)
 }
 
 // isContended reports whether another instance waits for the power of a start, or for its machine's max_starts.
