@@ -142,7 +142,7 @@ func (s *Scheduler) chooseQueuedRetries(now clock.Instant) {
 	s.chooseRetries(s.retries.queue)
 	s.retries.queue = slices.DeleteFunc(s.retries.queue, func(id region.InstanceID) bool {
 		tracked := &s.instances[id]
-		tracked.isQueued = tracked.isAvailable
+		tracked.isQueued = tracked.isAvailable || tracked.isParked // or retries that wait only for a service limit would always precede it
 		return !tracked.isQueued
 	})
 }

@@ -391,6 +391,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A command's success was lost with a dying state holder](test-success-lost-with-dying-holder.md)
 - [No limit covered caches that refill after they are ready](field-08-cache-refill.md)
 - [`unready_timeout` restarted all instances of an overloaded service within a second](field-10-probe-restart-storm.md)
+- [A crash loop starved the retries of another service on its machine](seed-parked-retry-loses-turn.md)
 - [Probes used up a machine's source ports](field-11-probe-sockets.md)
 - [A starved agent withdrew healthy instances](agent-130-starved-agent-withdraws-instance.md)
 - [A recheck withdrew a healthy instance for its `success_duration`](agent-131-recheck-restarts-success-duration.md)
