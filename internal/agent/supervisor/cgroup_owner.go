@@ -51,3 +51,12 @@ var getCgroupRoot = sync.OnceValue(func() string {
 	}
 	return ""
 })
+
+// getOwnCgroupID returns that of the cgroup of version 2 which the agent shares with its commands, or 0.
+var getOwnCgroupID = sync.OnceValue(func() uint64 {
+	cgroups, _ := os.ReadFile("/proc/self/cgroup") // without it, the result is that of the root
+	_, path, _ := strings.Cut("\n"+string(cgroups), "\n0::")
+	var status unix.Stat_t
+	_ = unix.Stat(getCgroupRoot()+strings.TrimSpace(path), &status) // the inode stays 0
+	return status.Ino
+})

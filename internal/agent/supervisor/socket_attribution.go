@@ -8,16 +8,17 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
+	"lumen.example/lumen.git/internal/agent/probe"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/transport"
 )
+
+const dnsPort = 53
 
 // SocketOwnerFinder is a Runner that can tell which instance a client of discovery belongs to.
 type SocketOwnerFinder interface {
@@ -37,15 +38,22 @@ func (s *Supervisor) FindSocketOwner(client, server net.Addr, suspects []region.
 		if socket.inode == 0 {
 			return region.Grant{}, suspects
 		}
+		// A unit or a pod that serves DNS is a forwarder, even if it is an instance.
+		isSameCgroup := func(listener internetSocket) bool { return listener.cgroupID == socket.cgroupID }
+		if socket.cgroupID != 0 && socket.cgroupID != getOwnCgroupID() && slices.ContainsFunc(listPortSockets(true, dnsPort), isSameCgroup) {
+			return region.Grant{}, nil
+		}
 		getPath := sync.OnceValue(func() string { return findCgroupPath(socket.cgroupID) })
 		if owner = s.findCgroupOwner(records, getPath); owner == (region.Grant{}) {
-			owner = s.findHolder(records, socket.inode)
+			owner = s.findHolder(records, socket.inode, suspects)
 		}
 		hasCgroup = owner != region.Grant{} || getPath() != ""
 	} else if index := slices.IndexFunc(records, func(r record) bool { return r.Caller.Address == address }); index >= 0 {
-		owner = records[index].getGrant()
+		if r := records[index]; cmp.Or(r.Caller.Port, s.getAttempt(r).spec.Port) != dnsPort {
+			owner = r.getGrant()
+		}
 	} else {
-		owner = s.findNamespaceOwner(records, endpoints)
+		owner = s.findNamespaceOwner(records, endpoints, suspects)
 	}
 	for _, r := range records {
 		if owner == (region.Grant{}) && slices.Contains(suspects, r.getGrant()) && s.getAttempt(r).mayHideSockets(r, hasCgroup) {
@@ -85,6 +93,7 @@ func (s *Supervisor) listOpenRecords(suspects []region.Grant) []record {
 			others = append(others, r)
 		}
 	}
+	slices.SortFunc(first, func(a, b record) int { return cmp.Compare(b.StartedAt, a.StartedAt) }) // most lookups follow a launch
 	return append(first, others...)
 }
 
@@ -126,42 +135,30 @@ func (s *Supervisor) readMarkedGrant(pid int) region.Grant {
 }
 
 // findHolder prefers the marker of the process, because an instance may descend from a supervisor that is one too.
-func (s *Supervisor) findHolder(records []record, inode uint64) region.Grant {
-	target := fmt.Sprintf("socket:[%d]", inode)
+// A process that serves DNS asks for others, so it is no owner unless it is starting itself.
+func (s *Supervisor) findHolder(records []record, inode probe.SocketInode, suspects []region.Grant) region.Grant {
 	for pid, grant := range s.listInstanceProcesses(records) {
-		if holdsDescriptor(pid, target) {
-			return cmp.Or(s.readMarkedGrant(pid), grant)
+		if !probe.HoldsSocket(pid, []probe.SocketInode{inode}) {
+			continue
 		}
+		isHeld := func(listener internetSocket) bool { return probe.HoldsSocket(pid, []probe.SocketInode{listener.inode}) }
+		if grant = cmp.Or(s.readMarkedGrant(pid), grant); slices.Contains(suspects, grant) || !slices.ContainsFunc(listPortSockets(true, dnsPort), isHeld) {
+			return grant
+		}
+		break
 	}
 	return region.Grant{}
 }
 
-// holdsDescriptor reports whether a link in /proc/PID/fd has target. It begins with the highest descriptors, which are often the newest.
-func holdsDescriptor(pid int, target string) bool {
-	directory, err := os.Open("/proc/" + strconv.Itoa(pid) + "/fd")
-	if err != nil {
-		return false
-	}
-	defer directory.Close()
-	names, _ := directory.Readdirnames(0) // an exited process has none
-	descriptor, link := int(directory.Fd()), make([]byte, len(target)+1)
-	for _, name := range slices.Backward(names) {
-		if length, err := unix.Readlinkat(descriptor, name, link); err == nil && string(link[:length]) == target {
-			return true
-		}
-	}
-	return false
-}
-
 // findNamespaceOwner finds a client in another network namespace, such as that of a container which an instance has started.
-func (s *Supervisor) findNamespaceOwner(records []record, endpoints clientEndpoints) region.Grant {
+func (s *Supervisor) findNamespaceOwner(records []record, endpoints clientEndpoints, suspects []region.Grant) region.Grant {
 	ownNamespace, _ := os.Readlink("/proc/self/ns/net") // without it, one more table is read
 	isVisited := map[string]bool{ownNamespace: true}
 	for pid := range s.listInstanceProcesses(records) {
 		if namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid)); err == nil && !isVisited[namespace] {
 			isVisited[namespace] = true
 			if inode := findNamespaceSocket(pid, endpoints); inode != 0 {
-				return s.findHolder(records, inode)
+				return s.findHolder(records, inode, suspects)
 			}
 		}
 	}
@@ -169,7 +166,7 @@ func (s *Supervisor) findNamespaceOwner(records []record, endpoints clientEndpoi
 }
 
 // findNamespaceSocket returns the inode of the client's socket in the network namespace of pid, or 0.
-func findNamespaceSocket(pid int, endpoints clientEndpoints) uint64 {
+func findNamespaceSocket(pid int, endpoints clientEndpoints) probe.SocketInode {
 	files, err := procfs.NewFS(fmt.Sprint("/proc/", pid))
 	if err != nil {
 		return 0
@@ -187,7 +184,7 @@ func findNamespaceSocket(pid int, endpoints clientEndpoints) uint64 {
 	}
 	for _, socket := range sockets {
 		if socket.LocalPort == uint64(endpoints.client.Port()) && endpoints.hasLocalAddress(socket.LocalAddr) {
-			return socket.Inode
+			return probe.SocketInode(socket.Inode)
 		}
 	}
 	return 0

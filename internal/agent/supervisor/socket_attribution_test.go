@@ -7,12 +7,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // testEndpoint stands for discovery.
@@ -115,6 +120,23 @@ func TestSocketOwnerIsFoundAmongTheProcessesOfInstances(t *testing.T) {
 	}
 }
 
+func TestReadyInstanceThatServesDNSOwnsNoLookup(t *testing.T) {
+	listener, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(testsupport.NewLoopbackBlock(t).GetEndpoint(1, dnsPort)))
+	if err != nil {
+		t.Skipf("cannot bind port %d: %v", dnsPort, err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("udp", listener.LocalAddr().String())
+	requireSuccess(t, err)
+	defer client.Close()
+	m, records := newTestMachine(t), []record{{Generation: firstGrant.Generation, PID: os.Getpid()}}
+	m.reopen()
+	inode := diagnoseClient(clientEndpoints{isUDP: true, client: convertAddress(client.LocalAddr()), server: convertAddress(listener.LocalAddr())}).inode
+	if starting, ready := m.findHolder(records, inode, []region.Grant{firstGrant}), m.findHolder(records, inode, nil); starting != firstGrant || ready != (region.Grant{}) {
+		t.Errorf("the owner is %v during the start and %v after it, expected %v and none", starting, ready, firstGrant)
+	}
+}
+
 func TestSocketOwnerIsFoundInAnotherNetworkNamespace(t *testing.T) {
 	const enterNamespace = "unshare --map-root-user --net sh -c 'ip link set lo up && ip address add 192.0.2.7/32 dev lo && exec \"$@\"' sh "
 	if output, err := exec.Command("sh", "-c", enterNamespace+"true").CombinedOutput(); err != nil {
@@ -164,6 +186,9 @@ func TestCgroupOfASocketIsThatOfItsProcess(t *testing.T) {
 	if path == "" {
 		t.Skip("the host has no cgroups of version 2, or this process may not open their handles")
 	}
+	if socket.cgroupID != getOwnCgroupID() {
+		t.Errorf("getOwnCgroupID() = %d, expected %d", getOwnCgroupID(), socket.cgroupID)
+	}
 	members, err := os.ReadFile(filepath.Join(path, "cgroup.procs"))
 	if err != nil || !strings.Contains("\n"+string(members), fmt.Sprintf("\n%d\n", os.Getpid())) {
 		t.Errorf("cgroup %s lacks this process: %v", path, err)
@@ -204,16 +229,20 @@ func BenchmarkSocketOwner(b *testing.B) {
 		defer forwarder.Close()
 		runSearches := func(name string, client, server net.Addr, suspects []region.Grant, expected region.Grant) {
 			b.Run(protocol+"/"+name, func(b *testing.B) {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				beginTime := clock.ReadCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 				for b.Loop() {
 					if actual, _ := m.FindSocketOwner(client, server, suspects); actual != expected {
 						b.Fatalf("FindSocketOwner() = %v, expected %v", actual, expected)
 					}
 				}
+				b.ReportMetric((clock.ReadCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)-beginTime).Seconds()*1000/float64(b.N), "cpu-ms/op")
 			})
 		}
 		runSearches("1 start", client, endpoint.address, starts[:1], firstGrant)
 		runSearches("8 starts", client, endpoint.address, starts[:8], firstGrant)
 		runSearches("redirected", client, &net.UDPAddr{IP: net.IPv4zero, Port: 7453}, starts[:1], firstGrant)
-		runSearches("forwarder", forwarder.LocalAddr(), endpoint.address, starts[:8], region.Grant{})
+		runSearches("no instance", forwarder.LocalAddr(), endpoint.address, starts[:8], region.Grant{})
 	}
 }

@@ -6,9 +6,12 @@ import (
 	"iter"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"lumen.example/lumen.git/internal/agent/probe"
 )
 
 // These are from linux/inet_diag.h.
@@ -112,41 +115,54 @@ func buildInternetRequest(isUDP bool, source, destination netip.AddrPort) intern
 	return request
 }
 
-// clientSocket has an inode of 0 if no process is known to have the socket.
-type clientSocket struct{ inode, cgroupID uint64 }
+// internetSocket has an inode of 0 if no process is known to have the socket.
+type internetSocket struct {
+	inode    probe.SocketInode
+	cgroupID uint64
+	address  []byte
+}
 
-// diagnoseClient finds the socket in the agent's network namespace, normally by one hash lookup. If the client has sent to another
-// endpoint than the server knows, as after a redirection of port 53 or to a wildcard address, it takes the only socket with the client's port.
-func diagnoseClient(endpoints clientEndpoints) clientSocket {
-	var sockets []clientSocket
-	addSocket := func(message []byte) {
-		family, state, address := message[0], message[1], message[internetAddressOffset:][:net.IPv6len]
+// listInternetSockets omits TCP listeners. An error leaves the sockets unknown.
+func listInternetSockets(isDump bool, request internetRequest) (sockets []internetSocket) {
+	_ = querySockets(isDump, request, func(message []byte) {
+		family, state := message[0], message[1]
+		socket := internetSocket{inode: probe.SocketInode(binary.NativeEndian.Uint32(message[internetInodeOffset:])), address: bytes.Clone(message[internetAddressOffset:][:net.IPv6len])}
 		if family == unix.AF_INET {
-			address = address[:net.IPv4len]
+			socket.address = socket.address[:net.IPv4len]
 		}
-		socket := clientSocket{inode: uint64(binary.NativeEndian.Uint32(message[internetInodeOffset:]))}
 		for kind, value := range listAttributes(message[internetHeaderBytes:]) {
 			if kind == internetCgroupAttribute {
 				socket.cgroupID = binary.NativeEndian.Uint64(value)
 			}
 		}
-		if state != unix.BPF_TCP_LISTEN && endpoints.hasLocalAddress(address) {
+		if state != unix.BPF_TCP_LISTEN {
 			sockets = append(sockets, socket)
 		}
+	})
+	return sockets
+}
+
+// listPortSockets returns the sockets with a local port. The kernel visits all of that protocol.
+func listPortSockets(isUDP bool, port uint16) (sockets []internetSocket) {
+	for _, address := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		sockets = append(sockets, listInternetSockets(true, buildInternetRequest(isUDP, netip.AddrPortFrom(address, port), netip.AddrPort{}))...)
 	}
+	return sockets
+}
+
+// diagnoseClient finds the socket in the agent's network namespace, normally by one hash lookup. If the client has sent to another
+// endpoint than the server knows, as after a redirection of port 53 or to a wildcard address, it takes the only socket with the client's port.
+func diagnoseClient(endpoints clientEndpoints) internetSocket {
 	source, destination := endpoints.client, endpoints.server
 	if endpoints.isUDP { // udp_diag takes the ends of a datagram that the socket would receive
 		source, destination = destination, source
 	}
-	// An error leaves the socket unknown.
-	if _ = querySockets(false, buildInternetRequest(endpoints.isUDP, source, destination), addSocket); len(sockets) == 0 {
-		request := buildInternetRequest(endpoints.isUDP, endpoints.client, netip.AddrPort{})
-		for _, request.Family = range []uint8{unix.AF_INET, unix.AF_INET6} {
-			_ = querySockets(true, request, addSocket)
-		}
+	sockets := listInternetSockets(false, buildInternetRequest(endpoints.isUDP, source, destination))
+	if len(sockets) == 0 {
+		sockets = listPortSockets(endpoints.isUDP, endpoints.client.Port())
 	}
-	if len(sockets) != 1 {
-		return clientSocket{}
+	if sockets = slices.DeleteFunc(sockets, func(socket internetSocket) bool { return !endpoints.hasLocalAddress(socket.address) }); len(sockets) != 1 {
+		return internetSocket{}
 	}
 	return sockets[0]
 }
