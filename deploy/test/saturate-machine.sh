@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Boots a machine with the package under QEMU, whose instances saturate its CPUs, memory and disk. It fails if the ledger, which runs
-# outside, suspends that machine, or if a lookup there fails. With FORMER_PACKAGE, that one launches the instances, and is then upgraded.
+# outside, suspends that machine, if a lookup there fails, or if a flood of lookups takes over 30% of its CPUs.
+# With FORMER_PACKAGE, that one launches the instances, and is then upgraded.
 # Run it as root; it needs qemu-system-x86, e2fsprogs, iproute2 and curl. The machine reaches only a private network namespace.
 set -euo pipefail
 (($# >= 2)) || { echo "usage: $0 IMAGE_DIRECTORY PACKAGE [FORMER_PACKAGE]" >&2; exit 2; }
@@ -56,5 +57,5 @@ while ((SECONDS < end_seconds)); do
 done >"$work_directory/lookups"
 suspension_count=$(($(count_suspensions) - initial_count)) failure_count=$(grep -cv '^200' "$work_directory/lookups" || true)
 echo "in 180 s: $suspension_count suspensions; $failure_count of $(wc -l <"$work_directory/lookups") lookups failed; the slowest took $(sort -k2 -n "$work_directory/lookups" | tail -1 | cut -d' ' -f2) s"
-((suspension_count + failure_count == 0))
 wait $machine_pid
+((suspension_count + failure_count == 0))

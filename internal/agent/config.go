@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"lumen.example/lumen.git/internal/agent/cpubudget"
 	"lumen.example/lumen.git/internal/agent/discovery"
 	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/base/clock"
@@ -20,7 +21,9 @@ type Config struct {
 	DiscoveryAddress netip.Addr
 	// WaitDirectory has the socket of lumen wait. Without it, each declared gated instance is taken to have a caller, as in a drill.
 	WaitDirectory string
-	Logger        *slog.Logger
+	// CPUBudget is set if the process has a real-time policy.
+	CPUBudget *cpubudget.Budget
+	Logger    *slog.Logger
 	Options
 }
 

@@ -129,7 +129,9 @@ func RunRehearsal(ctx context.Context, config Config, rehearsal Rehearsal) error
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return discovery.Serve(groupCtx, discovery.Config{Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Watcher: p.watcher, Logger: p.Logger})
+		return discovery.Serve(groupCtx, discovery.Config{
+			Store: p.store, Machine: p.machine, Address: p.DiscoveryAddress, Watcher: p.watcher, Budget: p.CPUBudget, Logger: p.Logger,
+		})
 	})
 	if !p.IsAlwaysAtGate {
 		go p.watchGateWaiter(groupCtx) // not awaited, because the disk may hang

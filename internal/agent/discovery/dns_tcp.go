@@ -24,6 +24,7 @@ const (
 // connection in turn, so a service without a ready instance would delay all that a proxy asks after it.
 func serveTCP(ctx context.Context, listener net.Listener, resolver resolver) error {
 	for {
+		resolver.budget.AwaitTurn()
 		connection, err := listener.Accept()
 		if err != nil {
 			return err
@@ -62,6 +63,7 @@ func (s *tcpSession) readRequests(ctx context.Context) {
 	waits.SetLimit(maxConnectionWaits)
 	defer func() { _ = waits.Wait() }() // they return no error
 	for {
+		s.budget.AwaitTurn()
 		_ = s.connection.SetReadDeadline(time.Now().Add(dnsIdleTimeout)) // fails only on a closed connection
 		packet, err := s.framed.ReadMsgHeader(nil)
 		if err != nil {

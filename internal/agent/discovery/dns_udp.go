@@ -68,6 +68,7 @@ func (r resolver) answerBatches(ctx context.Context, socket *net.UDPConn) error 
 		return result
 	}
 	for {
+		r.budget.AwaitTurn()
 		queryCount, err := batches.ReadBatch(queries, 0)
 		if err != nil {
 			return err

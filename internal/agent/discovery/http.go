@@ -30,6 +30,7 @@ const (
 // newHTTPHandler returns a handler whose waits end with ctx.
 func newHTTPHandler(ctx context.Context, resolver resolver) fasthttp.RequestHandler {
 	return func(exchange *fasthttp.RequestCtx) {
+		resolver.budget.AwaitTurn()
 		exchange.Response.Header.SetProtocol(exchange.Request.Header.Protocol()) // Minimal clients compare the whole status line.
 		path := string(exchange.Path())
 		service, isLookup := strings.CutPrefix(path, lookupPath)

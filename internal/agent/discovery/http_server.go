@@ -42,6 +42,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, resolver resolver, lo
 	}
 	// Server.Serve would keep a pool of goroutines, and one more that cleans it periodically.
 	for {
+		resolver.budget.AwaitTurn()
 		connection, err := listener.Accept()
 		if err != nil {
 			return err

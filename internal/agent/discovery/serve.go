@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
+	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
 	"lumen.example/lumen.git/internal/agent/attribution"
+	"lumen.example/lumen.git/internal/agent/cpubudget"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/network/transport"
 )
@@ -37,7 +40,9 @@ type Config struct {
 	HTTPPort, DNSPort uint16
 	// Watcher, if set, learns of the lookups of services that are not ready.
 	Watcher *attribution.Watcher
-	Logger  *slog.Logger
+	// Budget, if set, pauses the clients of an agent that uses too much CPU time.
+	Budget *cpubudget.Budget
+	Logger *slog.Logger
 }
 
 // Serve answers over HTTP, and DNS on UDP and TCP, until ctx ends; it then returns nil. Each bind
@@ -81,12 +86,24 @@ func Serve(ctx context.Context, config Config) error {
 	return nil
 }
 
+// pausingReader pauses before the read, because dns.Server starts a goroutine for each query.
+type pausingReader struct {
+	dns.Reader
+	budget *cpubudget.Budget
+}
+
+func (r pausingReader) ReadUDP(socket *net.UDPConn, timeout time.Duration) ([]byte, *dns.SessionUDP, error) {
+	r.budget.AwaitTurn()
+	return r.Reader.ReadUDP(socket, timeout)
+}
+
 func serveDNS(ctx context.Context, server *dns.Server, resolver resolver, logger *slog.Logger) error {
 	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
 		if _, err := writer.Write(resolver.watchQuery(newClient(writer.RemoteAddr(), writer.LocalAddr(), true)).awaitUDPReply(ctx, request)); err != nil {
 			logger.Debug("DNS reply not sent", "error", err)
 		}
 	})
+	server.DecorateReader = func(reader dns.Reader) dns.Reader { return pausingReader{reader, resolver.budget} }
 	// Shutdown has no effect on a server that has not started.
 	server.NotifyStartedFunc = func() { context.AfterFunc(ctx, func() { _ = server.ShutdownContext(ctx) }) }
 	return server.ActivateAndServe()

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lumen.example/lumen.git/internal/agent/attribution"
+	"lumen.example/lumen.git/internal/agent/cpubudget"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger/readyset"
@@ -124,6 +125,7 @@ type resolver struct {
 	// These count the large answers that wait for their turn, and those that have it.
 	queued, streaming *semaphore.Weighted
 
+	budget  *cpubudget.Budget
 	watcher *attribution.Watcher
 	request *watchedRequest // nil unless this copy serves one request
 }
@@ -131,7 +133,7 @@ type resolver struct {
 func newResolver(config Config) resolver {
 	return resolver{
 		store: config.Store, machine: config.Machine, waiting: semaphore.NewWeighted(maxWaitingLookups), unreadyWaits: semaphore.NewWeighted(maxUnreadyWaits),
-		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams), watcher: config.Watcher,
+		queued: semaphore.NewWeighted(maxQueuedStreams), streaming: semaphore.NewWeighted(maxActiveStreams), watcher: config.Watcher, budget: config.Budget,
 	}
 }
 

@@ -11,8 +11,7 @@ import (
 	"lumen.example/lumen.git/internal/agent/fork"
 )
 
-// The agent's unit gives it the real-time I/O class, a negative nice value and a negative OOM score, and a drop-in may add a
-// real-time CPU policy (journal/agent-protection.md).
+// The agent's unit gives it real-time classes for CPU and I/O, a negative nice value and a negative OOM score (journal/agent-protection.md).
 //
 // Invariant: no command but the state holder begins with a priority above the kernel's default. A lower one is inherited.
 
@@ -31,10 +30,13 @@ var getProtection = sync.OnceValue(func() fork.Protection {
 	}
 })
 
-// getDroppedProtection returns what the process of c must not inherit.
+// IsRealTime reports whether this process has inherited a real-time CPU policy. Call it before a change of that policy.
+func IsRealTime() bool { return getProtection().IsRealTime }
+
+// getDroppedProtection returns what the process of c must not inherit. The state holder has no CPU budget for the output that it copies.
 func (c *command) getDroppedProtection() fork.Protection {
 	if c.keepsProtection {
-		return fork.Protection{}
+		return fork.Protection{IsRealTime: IsRealTime()}
 	}
 	return getProtection()
 }

@@ -62,10 +62,11 @@ func TestOnlyTheStateHolderInheritsTheProtection(t *testing.T) {
 		}
 		marked, err := scanMarkers()
 		requireSuccess(t, err)
-		for _, pid := range []int{os.Getpid(), marked[m.buildMarker(region.Grant{})][0]} {
-			waitUntil(t, fmt.Sprintf("the priorities %q and locked memory of process %d", protected, pid), func() bool {
+		withNormalPolicy := strings.Replace(protected, " 2 ", " 0 ", 1)
+		for pid, expected := range map[int]string{os.Getpid(): protected, marked[m.buildMarker(region.Grant{})][0]: withNormalPolicy} {
+			waitUntil(t, fmt.Sprintf("the priorities %q and locked memory of process %d", expected, pid), func() bool {
 				actual, isLocked := readPriorities(t, pid)
-				return actual == protected && isLocked
+				return actual == expected && isLocked
 			})
 		}
 	}

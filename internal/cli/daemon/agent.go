@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lumen.example/lumen.git/internal/agent"
+	"lumen.example/lumen.git/internal/agent/cpubudget"
+	"lumen.example/lumen.git/internal/agent/supervisor"
 	"lumen.example/lumen.git/internal/agent/wait"
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/cluster/hostrecord"
@@ -33,6 +35,9 @@ func newAgentCommand() *cobra.Command {
 			return runOutsideInstances(command, logging, func(ctx context.Context, logger *slog.Logger) error {
 				config.Directory, config.BootID, config.Logger = arguments[0], bootID, logger
 				go tuneRuntime(ctx)
+				if supervisor.IsRealTime() {
+					config.CPUBudget = cpubudget.Start(ctx, logger)
+				}
 				if err := agent.UnmapStartupPages(); err != nil {
 					logger.Debug("startup pages stay mapped", "error", err)
 				}
