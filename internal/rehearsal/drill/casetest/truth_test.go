@@ -14,6 +14,7 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/drill"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/drill/drilltest"
+	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/report"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
@@ -102,6 +103,25 @@ func TestDrillInstancesAskTheirAgent(t *testing.T) {
 		}
 		if silentCount, needlessCount := len(listLookups("silent")), len(listLookups("needless")); silentCount != 0 || needlessCount != 1 {
 			t.Errorf("app looked up silent %d times and needless %d times, expected 0 and 1", silentCount, needlessCount)
+		}
+	})
+}
+
+// The drill's own clients ask every agent for every service meanwhile.
+func TestDrillObservesOnlyTheEdgeOfAnInstanceThatAsks(t *testing.T) {
+	runVariants(t, emulatedModes, func(t *testing.T, mode child.ServiceMode) {
+		config := loadTables(t, mode, `
+- {name: db, start_estimate: 1s, machines: [m1]}
+- {name: app, start_estimate: 1s, machines: [m2]}
+- {name: bystander, start_estimate: 1s, machines: [m2]}`, "", map[string]string{
+			"dependencies": "service,dependency,behavior,evidence\napp,db,wait,\nbystander,db,wait,none\n",
+		})
+		config.HeldServices = append(config.HeldServices, 0)
+		cluster := drilltest.Start(t, config)
+		cluster.WaitUntil(func() bool { return len(cluster.ListEvents(history.EdgeObserved)) > 0 })
+		cluster.ReleaseStarts()
+		if actual, expected := cluster.ExpectRecovery().Observed, []measure.ObservedEdge{{Service: "app", Dependency: "db"}}; !slices.Equal(actual, expected) {
+			t.Errorf("observed = %v, expected %v", actual, expected)
 		}
 	})
 }
