@@ -2,7 +2,7 @@
 
 **Problem.** The agent had the priority of any instance. Under `deploy/test/saturate-machine.sh`, the machine with the units of `b72c9077` was suspended, and 35 of 35 lookups there failed.
 
-**Invariant.** No command but the state holder begins with a priority above the kernel's default.
+**Invariant.** No command but the state holder begins with a priority above the kernel's default. The agent's real-time threads use at most a quarter of the CPUs on average.
 
 ## Priorities of processes, not cgroups
 
@@ -49,7 +49,7 @@ With `norandmaps`, and otherwise as above. The machine's kernel has no EEVDF, so
 
 | policy | suspensions | failed lookups | slowest lookup, in s (the timeout is 5) |
 | --- | --- | --- | --- |
-| Normal (chosen) | 2, 2, 1, 2, 1 | 12 of 498, 21 of 433, 13 of 584, 20 of 581, 11 of 674 | 4.7, 5, 5, 5, 5 |
+| Normal | 2, 2, 1, 2, 1 | 12 of 498, 21 of 433, 13 of 584, 20 of 581, 11 of 674 | 4.7, 5, 5, 5, 5 |
 | `SCHED_RR` by a drop-in | 0, 0, 0 | 0 of 655, 667 and 660 | 1.2, 1.0, 0.5 |
 | `SCHED_RR` by `chrt` in the unit | 0, 0, 0 | 0 of 708, 712 and 713 | 0.09, 0.12, 0.08 |
 
@@ -60,8 +60,18 @@ Then, without the instances' load, 4 local connections at the default priority p
 | Normal | 47, 48, 47% | 45, 42, 45% | 93% |
 | `SCHED_RR` | 95, 95, 95%, which is the kernel's limit | 1.5, 2.9, 2.6% | 95% |
 
-`SCHED_RR` prevents the suspensions, but lets any process that reaches the unauthenticated port starve a small host. A suspension of a machine that is thrashing does less harm, so the policy is an [optional drop-in](../docs/operations.md#the-units), and the shipped unit fails the script.
-To have both, only the threads that exchange heartbeats and the view may be real-time. Go does not confine goroutines to a set of threads, so lookups would need a process of their own, or a CPU budget. Neither is built, and nothing was measured on hardware.
+`SCHED_RR` prevents the suspensions, but lets any process that reaches the unauthenticated port starve a small host.
+
+## The CPU budget
+
+| option | outcome |
+| --- | --- |
+| Only the threads of heartbeats are real-time | Not built. Go does not confine goroutines to threads, and a normal thread that holds the view's lock would block them. |
+| Lookups in a process of their own | Not built. It needs a second copy of the view, and leaves handshakes, notifications and orphans unbounded. |
+| A limit by the kernel | Not built. `cpu.max` does not limit real-time threads, `RLIMIT_RTTIME` holds the [marker](grant-marker.md), and a `SCHED_DEADLINE` thread cannot create another. |
+| One account of the process's CPU time | Chosen. In debt, requests pause. At a debt of 5 s, whatever its cause, all threads take the normal policy. |
+
+The pause keeps a flood of lookups from causing that demotion. The state holder has no budget, so it never has the real-time policy.
 
 ## The OOM score
 
@@ -73,4 +83,4 @@ In `BenchmarkLaunch/burst` a launch then took 3.57, 3.60 and 3.62 ms instead of 
 
 ## Costs
 
-The locked executable adds about 12 MiB to the resident set, which the agent and the holder share. A flood of lookups or of output is served at the agent's priority, on at most 4 cores and 1 core.
+The locked executable adds about 12 MiB to the resident set, which the agent and the holder share. A flood of output is copied at the agent's nice value, on at most 1 core.

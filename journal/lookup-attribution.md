@@ -24,3 +24,23 @@ starting. A relay of `b72c9077` drops the field, which only removes evidence.
 
 The first version suspected each starting instance of every lookup without an owner. In a drill with one true lookup, the checker's own HTTP clients then produced 9 false ones on one machine. Any monitor would.
 Now that holds only for DNS. An unknown HTTP client counts only for the starts whose processes the agent cannot find. The same drill reports exactly the scenario's lookups, with `fake` and with `inline` services.
+
+A second wrong guess was that a ready instance asks for itself. A DNS cache that the manifest declares would then have hidden every client. A ready process or a cgroup with a socket on port 53 is now a forwarder.
+
+## Cost
+
+Real: `go test ./internal/agent/supervisor -run NONE -bench SocketOwner -benchtime 100x -count 3`, on a 32-core AMD EPYC host with a load average of 190. The machine has 52 instances of 11 processes and 100 sockets each,
+and 2,000 other processes with 10,000 sockets. The order among the starts was random; the newest now comes first.
+
+| CPU time of one search, in ms | UDP | TCP |
+| --- | --- | --- |
+| The only start asks | 1.3 to 1.5 | 1.4 to 1.6 |
+| One of 8 starts asks | 5.1 to 6.1 | 5.9 to 6.3 |
+| The only start asks, through a redirection | 3.2 to 5.7 | 7.1 to 8.1 |
+| No instance has the socket, so all 572 processes are read | 69 to 70 | 68 to 75 |
+
+Over 85% is in system calls, mostly on `/proc`, about 0.12 ms for each process of an instance. A TCP connection is searched once. A forwarder in a cgroup of its own needs no process at all; in the agent's cgroup it costs the last row,
+which the budget permits every 7 s for one service.
+
+A lookup of a ready service has one more comparison: `BenchmarkLookup` takes 44,883 instructions instead of 44,749 (callgrind), and the round trips over HTTP and DNS allocate as often as before.
+A declared lookup of an unready service is free only if every start on the machine declares it, because nothing tells the clients apart before the search.
