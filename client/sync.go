@@ -63,8 +63,8 @@ type SyncChange struct {
 	RemovalWindowSeconds float64 `json:"removal_window_seconds"`
 	// IsSourceEmpty says that the scheduler lists no node or no workload. Any removal is then held.
 	IsSourceEmpty bool `json:"is_source_empty,omitempty"`
-	// RemovedStayOff attests that each removed machine that is silent stays off, which frees its idle_watts.
-	RemovedStayOff bool `json:"removed_stay_off,omitempty"`
+	// KeepsIdleWatts keeps those of a removed machine charged until lumen stay-off. Otherwise its silence frees them.
+	KeepsIdleWatts bool `json:"keeps_idle_watts,omitempty"`
 }
 
 // AddressConflict says that a change gives machines the addresses of removed ones whose instances may still run.
@@ -96,6 +96,8 @@ type SyncReport struct {
 	IsDeferred bool `json:"is_deferred,omitempty"`
 	// IntervalSeconds is the time until the next report.
 	IntervalSeconds float64 `json:"interval_seconds"`
+	// KeepsIdleWatts is as in a SyncChange.
+	KeepsIdleWatts bool `json:"keeps_idle_watts,omitempty"`
 }
 
 // SyncAction is what an operator does about lumen sync. It is also the action of the event.

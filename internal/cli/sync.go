@@ -49,7 +49,7 @@ func newSyncKubernetesCommand(watch WatchKubernetes) *cobra.Command {
 	flags.StringVar(&options.NamespaceSelector, "namespace-selector", "lumen.example/gated=true", "label `selector` of the namespaces whose pods run lumen wait; '' selects all")
 	flags.DurationVar(&config.Interval, "interval", 30*time.Second, "least `time` between two changes, and the time between two confirmations of the plan")
 	flags.DurationVar(&config.RemovalWindow, "removal-window", time.Hour, "`time` within which small removals count as one")
-	flags.BoolVar(&config.RemovedStayOff, "removed-stay-off", false, "attest that a deleted node whose agent is silent stays off, which frees its idle_watts")
+	flags.BoolVar(&config.KeepsIdleWatts, "keep-idle-watts", false, "charge the idle_watts of a deleted node until lumen stay-off, also once its agent is silent")
 	addLabelFlags(flags, &options.Options)
 	directories, logging := addProvisionFlags(command), daemon.AddLogFlags(command)
 	return connectOperator(command, func(operator *client.Operator, _ []string) error {

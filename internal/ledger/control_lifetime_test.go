@@ -266,7 +266,7 @@ func TestRequestIsRecognizedAfterItsEventIsDropped(t *testing.T) {
 func TestRepeatedSyncUpdateHasNoEffect(t *testing.T) {
 	l := newRunningLedger(t, lifetimeRegion)
 	event := Event{Action: "sync_approve", Attribution: Attribution{RequestID: "first"}}
-	l.applyBatch(Batch{SyncUpdates: []SyncUpdate{{SyncRecord{Hold: RemovalHold{ID: 1, IsApproved: true}}, event}, {SyncRecord{}, event}}})
+	l.applyBatch(Batch{SyncUpdates: []SyncUpdate{{Record: SyncRecord{Hold: RemovalHold{ID: 1, IsApproved: true}}, Event: event}, {Event: event}}})
 	if len(l.Events()) != 1 || !l.SyncRecord().Hold.IsApproved {
 		t.Fatalf("%d events and the hold %+v, expected 1 event and an approved hold", len(l.Events()), l.SyncRecord().Hold)
 	}

@@ -37,6 +37,7 @@ func (s *State) applyConfirmations(confirmations []Confirmation) {
 			s.machines[id].Status, s.changes.Statuses, heard = StatusHeard, append(s.changes.Statuses, id), append(heard, id)
 		} else {
 			s.setMachineStatus(id, StatusHeard)
+			s.endPresumedOff(id)
 		}
 		s.changes.Grantable = append(s.changes.Grantable, id)
 	}

@@ -39,6 +39,8 @@ type Machine struct {
 	WasFenced bool
 	// StaysOff means that an operator has attested that a fenced machine will not power on. Its idle_watts are not charged.
 	StaysOff bool
+	// IsPresumedOff means that StaysOff rests only on the silence of a machine that lumen sync follows, and so implies no fence.
+	IsPresumedOff bool
 	// IsUnpowered means that a shared feed shows it to have lost power. Its grants stay open, and are not charged.
 	IsUnpowered bool
 	Owner       Owner

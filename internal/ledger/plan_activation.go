@@ -113,6 +113,11 @@ func (s *State) applyActivation(activation *PlanActivation) {
 
 	s.dropCompletionsOfFormerTypes(next)
 	s.suspendReaddressedMachines(next)
+	for id := range region.MachineID(len(s.machines)) {
+		if !next.Machines[id].IsRemoved {
+			s.endPresumedOff(id)
+		}
+	}
 	s.generation++
 	event := s.stampEvent(activation.Event)
 	if event.Action != SyncAction {

@@ -184,3 +184,41 @@ func TestUpgradeKeepsTheStopOfAMachineUntilItsNextBoot(t *testing.T) {
 		t.Error("IsMachineStopped(m1) = true after its reboot")
 	}
 }
+
+// P2, P3
+func TestSyncReportFreesIdleWattsUntilTheMachineIsHeardOrDeclared(t *testing.T) {
+	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
+	report := Batch{SyncUpdates: []SyncUpdate{{FreesIdleWatts: true}}}
+	for name, test := range map[string]struct {
+		continueTest  func(testLedger)
+		expectedWatts float64
+	}{
+		"heard":               {func(l testLedger) { l.hearAllMachines() }, 500},
+		"rebooted":            {func(l testLedger) { l.rebootMachines(m2) }, 500},
+		"declared":            {func(l testLedger) { l.applyWithReuse(body) }, 500},
+		"revoked, declared":   {func(l testLedger) { l.applyWithReuse(formatMachines(1)); l.applyWithReuse(body) }, 500},
+		"fenced, declared":    {func(l testLedger) { l.submitControl(ActionFence, "m2"); l.applyWithReuse(body) }, 500},
+		"stays off, declared": {func(l testLedger) { l.submitControl(ActionStayOff, "m2"); l.applyWithReuse(body) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newRunningLedger(t, body)
+			l.applyWithReuse(formatMachines(1))
+			l.applyBatch(report)
+			l.expectDraw(0, 500)
+			l.suspendMachines(0, m2)
+			l.applyBatch(Batch{SyncUpdates: []SyncUpdate{{}}})
+			l.expectDraw(0, 500)
+			l.applyBatch(report)
+			l.restart(l.plan)
+			l.expectDraw(0, 0)
+			if l.GetMachine(m2).IsFenced || l.IsKeptOff(m2) {
+				t.Errorf("GetMachine(m2) = %+v, expected no fence and no operator's stay-off", l.GetMachine(m2))
+			}
+			test.continueTest(l)
+			l.applyBatch(report)
+			if actual := l.GetIdleDraw(0).Watts(); actual != test.expectedWatts {
+				t.Errorf("GetIdleDraw() = %v W, expected %v W", actual, test.expectedWatts)
+			}
+		})
+	}
+}

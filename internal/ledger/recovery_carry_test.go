@@ -25,7 +25,7 @@ func TestRecoveryClassifiesEveryField(t *testing.T) {
 		reflect.TypeFor[Machine](): {
 			"carried":                            "BootID BootIndex Owner WasFenced",
 			"replaced by a pause":                "stopIndex",
-			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff",
+			"may be outdated and permits starts": "IsFenced MayBeLate StaysOff IsPresumedOff",
 			"belongs to the new epoch":           "Status IsUnaccounted Registration SuspensionIndex Sequence Nonce rebootLoop",
 			"ends with the opening of its gate":  "GateSurge",
 			"reported after the registration":    "IsAtGate",

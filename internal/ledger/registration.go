@@ -39,6 +39,7 @@ func (s *State) applyRegistration(registration *Registration) {
 	machine.Registration, machine.Nonce, machine.Sequence = s.index, registration.Nonce, 0
 	s.changes.Assignments = append(s.changes.Assignments, registration.Machine)
 	s.releaseWorstCase(registration.Machine)
+	s.endPresumedOff(registration.Machine)
 	if rebooted {
 		if !s.HasRules(Version3) {
 			s.chronology.noteReboot(machine)

@@ -34,6 +34,7 @@ func (u *usage) freeIdleWatts(machine region.MachineID, sign int) {
 }
 
 func (s *State) setStaysOff(id region.MachineID, staysOff bool) {
+	s.machines[id].IsPresumedOff = false
 	if s.machines[id].StaysOff == staysOff {
 		return
 	}
@@ -50,6 +51,29 @@ func (s *State) applyStayOff(control *Control) {
 	}
 }
 
+// presumeRemovedMachinesOff frees the idle_watts of the silent, removed machines without grants. Under an autoscaler they would add
+// up until no cold start fits. It fences nothing, because a machine that is only cut off may be declared again (P3).
+func (s *State) presumeRemovedMachinesOff() {
+	for id := range region.MachineID(len(s.machines)) {
+		if s.AwaitsStayOff(id) && s.IsMachineIdle(id) {
+			s.setStaysOff(id, true)
+			s.machines[id].IsPresumedOff = true
+		}
+	}
+}
+
+// endPresumedOff charges the idle_watts of a machine again that is heard or declared.
+func (s *State) endPresumedOff(id region.MachineID) {
+	if s.machines[id].IsPresumedOff {
+		s.setStaysOff(id, false)
+	}
+}
+
+// IsKeptOff reports whether an operator has attested that a machine stays off, and it could still register.
+func (s *State) IsKeptOff(id region.MachineID) bool {
+	return s.machines[id].StaysOff && !s.machines[id].IsPresumedOff && (!s.HasRules(Version4) || !s.plan.IsRevoked(id))
+}
+
 // SwitchOnNeed is the headroom that machines which stay off need before they are switched on.
 type SwitchOnNeed struct {
 	MachineCount int
@@ -63,7 +87,7 @@ type SwitchOnNeed struct {
 func (s *State) ComputeSwitchOnNeed(machines target.Target) (need SwitchOnNeed) {
 	added := make([]region.Milliwatts, len(s.plan.Domains))
 	for id := range machines.ListMachines(s.plan) {
-		if !s.machines[id].StaysOff || s.HasRules(Version4) && s.plan.IsRevoked(id) {
+		if !s.IsKeptOff(id) {
 			continue
 		}
 		watts := s.plan.Machines[id].IdleWatts

@@ -58,6 +58,8 @@ type RemovalHold struct {
 type SyncUpdate struct {
 	Record SyncRecord
 	Event  Event
+	// FreesIdleWatts applies presumeRemovedMachinesOff.
+	FreesIdleWatts bool
 }
 
 // SyncRecord returns the record of lumen sync.
@@ -73,6 +75,9 @@ func (s *State) applySyncUpdate(update SyncUpdate) {
 	}
 	if update.Event.Action != "" {
 		s.recordEvent(update.Event)
+	}
+	if update.FreesIdleWatts && s.HasRules(Version4) {
+		s.presumeRemovedMachinesOff()
 	}
 }
 
@@ -124,9 +129,9 @@ func decodePlanSize(counts []uint32) (size plan.Size) {
 }
 
 func encodeSyncUpdate(update SyncUpdate) *lumenpb.SyncUpdate {
-	return &lumenpb.SyncUpdate{Record: encodeSyncRecord(update.Record), Event: encodeEvent(update.Event)}
+	return &lumenpb.SyncUpdate{Record: encodeSyncRecord(update.Record), Event: encodeEvent(update.Event), FreesIdleWatts: update.FreesIdleWatts}
 }
 
 func decodeSyncUpdate(message *lumenpb.SyncUpdate) SyncUpdate {
-	return SyncUpdate{decodeSyncRecord(message.Record), decodeEvent(message.Event)}
+	return SyncUpdate{decodeSyncRecord(message.Record), decodeEvent(message.Event), message.FreesIdleWatts}
 }

@@ -2666,6 +2666,7 @@ type LedgerSnapshot_Machine struct {
 	MayBeLate           bool                   `protobuf:"varint,150,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
 	WasFenced           bool                   `protobuf:"varint,158,opt,name=was_fenced,json=wasFenced,proto3" json:"was_fenced,omitempty"`
 	StaysOff            bool                   `protobuf:"varint,151,opt,name=stays_off,json=staysOff,proto3" json:"stays_off,omitempty"`
+	IsPresumedOff       bool                   `protobuf:"varint,159,opt,name=is_presumed_off,json=isPresumedOff,proto3" json:"is_presumed_off,omitempty"`
 	IsUnpowered         bool                   `protobuf:"varint,152,opt,name=is_unpowered,json=isUnpowered,proto3" json:"is_unpowered,omitempty"`
 	PresentBoot         *MachineContact        `protobuf:"bytes,153,opt,name=present_boot,json=presentBoot,proto3" json:"present_boot,omitempty"`
 	PreviousBoot        *MachineContact        `protobuf:"bytes,154,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
@@ -2801,6 +2802,13 @@ func (x *LedgerSnapshot_Machine) GetWasFenced() bool {
 func (x *LedgerSnapshot_Machine) GetStaysOff() bool {
 	if x != nil {
 		return x.StaysOff
+	}
+	return false
+}
+
+func (x *LedgerSnapshot_Machine) GetIsPresumedOff() bool {
+	if x != nil {
+		return x.IsPresumedOff
 	}
 	return false
 }
@@ -3070,7 +3078,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x10ArchivedRequests\x12\x1b\n" +
 	"\tid_hashes\x18\x01 \x03(\x06R\bidHashes\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\xf3\x16\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\"\x9c\x17\n" +
 	"\x0eLedgerSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x05stops\x18\xca\x02 \x01(\v2\x15.lumen.v1.StopRecordsR\x05stops\x12&\n" +
@@ -3126,7 +3134,7 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\x05plans\x18( \x01(\v2\x15.lumen.v1.PlanRecordsR\x05plans\x12?\n" +
 	"\freplacements\x183 \x03(\v2\x1b.lumen.v1.ReplacementRecordR\freplacements\x12A\n" +
 	"\fpreparations\x18\xb4\x01 \x01(\v2\x1c.lumen.v1.PreparationRecordsR\fpreparations\x12J\n" +
-	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\x9e\x06\n" +
+	"\x13lowered_min_readies\x18\x8c\x01 \x03(\v2\x19.lumen.v1.LoweredMinReadyR\x11loweredMinReadies\x1a\xc7\x06\n" +
 	"\aMachine\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1d\n" +
@@ -3145,7 +3153,8 @@ const file_lumen_v1_ledger_proto_rawDesc = "" +
 	"\vmay_be_late\x18\x96\x01 \x01(\bR\tmayBeLate\x12\x1e\n" +
 	"\n" +
 	"was_fenced\x18\x9e\x01 \x01(\bR\twasFenced\x12\x1c\n" +
-	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12\"\n" +
+	"\tstays_off\x18\x97\x01 \x01(\bR\bstaysOff\x12'\n" +
+	"\x0fis_presumed_off\x18\x9f\x01 \x01(\bR\risPresumedOff\x12\"\n" +
 	"\fis_unpowered\x18\x98\x01 \x01(\bR\visUnpowered\x12<\n" +
 	"\fpresent_boot\x18\x99\x01 \x01(\v2\x18.lumen.v1.MachineContactR\vpresentBoot\x12>\n" +
 	"\rprevious_boot\x18\x9a\x01 \x01(\v2\x18.lumen.v1.MachineContactR\fpreviousBoot\x12<\n" +

@@ -98,11 +98,12 @@ func (x *SyncRecord) GetOverallPeak() *SyncRecord_Peak {
 }
 
 type SyncUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *SyncRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Event         *LedgerEvent           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Record         *SyncRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Event          *LedgerEvent           `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	FreesIdleWatts bool                   `protobuf:"varint,3,opt,name=frees_idle_watts,json=freesIdleWatts,proto3" json:"frees_idle_watts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncUpdate) Reset() {
@@ -147,6 +148,13 @@ func (x *SyncUpdate) GetEvent() *LedgerEvent {
 		return x.Event
 	}
 	return nil
+}
+
+func (x *SyncUpdate) GetFreesIdleWatts() bool {
+	if x != nil {
+		return x.FreesIdleWatts
+	}
+	return false
 }
 
 type SyncRecord_Report struct {
@@ -417,11 +425,12 @@ const file_lumen_v1_sync_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x03(\rR\x04size\x12\x1f\n" +
 	"\vis_approved\x18\x05 \x01(\bR\n" +
 	"isApproved\x12\x14\n" +
-	"\x05scope\x18\x06 \x03(\rR\x05scope\"g\n" +
+	"\x05scope\x18\x06 \x03(\rR\x05scope\"\x91\x01\n" +
 	"\n" +
 	"SyncUpdate\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.lumen.v1.SyncRecordR\x06record\x12+\n" +
-	"\x05event\x18\x02 \x01(\v2\x15.lumen.v1.LedgerEventR\x05eventB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\x05event\x18\x02 \x01(\v2\x15.lumen.v1.LedgerEventR\x05event\x12(\n" +
+	"\x10frees_idle_watts\x18\x03 \x01(\bR\x0efreesIdleWattsB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_sync_proto_rawDescOnce sync.Once

@@ -69,6 +69,7 @@ func (s *syncService) handleSyncReport(request *http.Request) (any, *client.Erro
 			return update, coordinator.ErrNotLeading
 		}
 		update.Record, err = planchange.RecordSyncReport(state, ledgerTime, &report)
+		update.FreesIdleWatts = !report.KeepsIdleWatts && planchange.CheckSyncState(state) == nil // an outage silences live machines too
 		return update, err
 	})
 }

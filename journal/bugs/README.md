@@ -408,3 +408,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An instance started in an empty directory beside its data](reading-empty-directory-beside-data.md)
 - [A lost move went unnoticed if no agent answered `lumen recover`](repair-107-lost-move-without-an-answer.md)
 - [A dependency that collapsed under its clients stopped the recovery](field-06-collapsing-dependency.md)
+- [A sync kept the `idle_watts` of deleted nodes](connectors-114-idle-watts-of-deleted-nodes.md)

@@ -43,9 +43,9 @@ type Config struct {
 	Reason string
 	// Interval is the time between two confirmations, and the least time between two changes that the source causes.
 	Interval time.Duration
-	// RemovalWindow and RemovedStayOff are as in client.SyncChange.
+	// RemovalWindow and KeepsIdleWatts are as in client.SyncChange.
 	RemovalWindow  time.Duration
-	RemovedStayOff bool
+	KeepsIdleWatts bool
 	// ChangeTimeout bounds the wait for one plan change.
 	ChangeTimeout time.Duration
 	// WriteDirectory writes the data directory of a machine that is new, or has a new address.
@@ -116,7 +116,7 @@ func (s *syncer) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	report := client.SyncReport{IntervalSeconds: s.Interval.Seconds(), IsDeferred: base.Deferral != ""}
+	report := client.SyncReport{IntervalSeconds: s.Interval.Seconds(), IsDeferred: base.Deferral != "", KeepsIdleWatts: s.KeepsIdleWatts}
 	if report.IsDeferred {
 		err = errors.New(base.Deferral)
 	} else {
@@ -169,7 +169,7 @@ func (s *syncer) applySource(ctx context.Context, known restrictions) error {
 
 func (s *syncer) sendChange(ctx context.Context, change client.PlanChange, startTime time.Time) error {
 	change.Reason, change.BaseVersion, change.Sync.RemovalWindowSeconds = s.Reason, s.activeVersion, s.RemovalWindow.Seconds()
-	change.Sync.RemovedStayOff = s.RemovedStayOff
+	change.Sync.KeepsIdleWatts = s.KeepsIdleWatts
 	buildDuration := time.Since(startTime)
 	result, err := s.Operator.ChangePlan(ctx, change)
 	if err != nil {

@@ -15,6 +15,8 @@ func describePowerEvidence(machine *ledger.Machine) string {
 		ungated = ", but not known to run lumen gate"
 	}
 	switch {
+	case machine.IsPresumedOff:
+		return ", presumed off by lumen sync"
 	case machine.StaysOff:
 		return ", attested to stay off"
 	case machine.MayBeLate:
@@ -43,7 +45,7 @@ func (d *Diagnosis) listStayOffHolds() []client.Cause {
 	}
 	isListed := map[target.Target]bool{}
 	for id := range region.MachineID(len(d.plan.Machines)) {
-		if outage := getOutageTarget(d.machines[id].outage); d.state.GetMachine(id).StaysOff && !d.plan.IsRevoked(id) && !isListed[outage] && len(isListed) < maxSuggestions {
+		if outage := getOutageTarget(d.machines[id].outage); d.state.IsKeptOff(id) && !isListed[outage] && len(isListed) < maxSuggestions {
 			isListed[outage], hold.Subject = true, d.describeSubject(outage.Kind, outage.ID)
 			hold.Remedies = append(hold.Remedies, newSuggestion("before switching "+hold.Subject.Name+" on", "it is about to be switched on", "allow-on", hold.Subject.Target))
 		}

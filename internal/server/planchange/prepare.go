@@ -171,7 +171,7 @@ func (b *builder) buildPlan(request *client.PlanChange) (next *plan.Plan, err er
 		}
 	}
 	mayBeOn := b.State.MayBeOn
-	if request.Sync != nil && request.Sync.RemovedStayOff {
+	if request.Sync != nil && !request.Sync.KeepsIdleWatts {
 		mayBeOn = b.State.ReadySet().IsConfirmed
 	}
 	b.successor.RevokeMachines(b.State.IsMachineIdle, mayBeOn)

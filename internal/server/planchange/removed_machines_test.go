@@ -12,12 +12,12 @@ import (
 )
 
 // P2
-func TestSyncFreesIdleWattsOfARemovedMachineOnlyByAttestation(t *testing.T) {
+func TestSyncChangeFreesIdleWattsOfASilentRemovedMachine(t *testing.T) {
 	const services, machineRow = "services: [{name: web, type: gated, machines: [m1]}]", "- {name: m6, address: 127.1.0.6, domain: site"
 	for _, test := range []struct {
-		isSilent, removedStayOff bool
+		isSilent, keepsIdleWatts bool
 		expectedWatts            float64
-	}{{false, true, 50}, {true, false, 50}, {true, true, 0}} {
+	}{{false, false, 50}, {true, true, 50}, {true, false, 0}} {
 		l := newSyncedLedger(t, 1)
 		declareMachine := func(request client.PlanChange, row string) {
 			l.requireNoError(l.declarePlan(request, regiontest.CompilePlan(t, strings.Replace(formatSyncedMachines(), machineRow+"}\n", row, 1)+services)))
@@ -27,7 +27,7 @@ func TestSyncFreesIdleWattsOfARemovedMachineOnlyByAttestation(t *testing.T) {
 			l.applyBatch(ledger.Batch{Suspensions: []region.MachineID{syncedMachineCount - 1}})
 		}
 		request := newSyncRequest()
-		request.Sync.RemovedStayOff = test.removedStayOff
+		request.Sync.KeepsIdleWatts = test.keepsIdleWatts
 		declareMachine(request, "")
 		if actual := l.GetIdleDraw(0).Watts(); actual != test.expectedWatts {
 			t.Errorf("%+v: GetIdleDraw() = %v W", test, actual)
@@ -36,7 +36,7 @@ func TestSyncFreesIdleWattsOfARemovedMachineOnlyByAttestation(t *testing.T) {
 		for _, check := range doctor.CheckState(l.State) {
 			findings = append(findings, check.Findings...)
 		}
-		if isNamed := strings.Contains(strings.Join(findings, " "), "lumen stay-off machine/m6"); isNamed != (test.isSilent && !test.removedStayOff) {
+		if isNamed := strings.Contains(strings.Join(findings, " "), "lumen stay-off machine/m6"); isNamed != (test.isSilent && test.keepsIdleWatts) {
 			t.Errorf("%+v: lumen doctor reports %q", test, findings)
 		}
 	}
