@@ -108,8 +108,8 @@ func TestRemovedMachineKeepsItsIdleWattsUntilItIsRevoked(t *testing.T) {
 	l.submitControl(ActionStayOff, "m2")
 	l.applyWithReuse(formatMachines(1))
 	l.expectDraw(0, 0)
-	if !l.plan.IsRevoked(m2) {
-		t.Error("IsRevoked(m2) = false after stay-off and a plan change")
+	if !l.plan.IsRevoked(m2) || l.plan.Machines[m2].IdleWatts != 0 {
+		t.Errorf("m2 is %+v after stay-off and a plan change, expected it revoked and without idle_watts", l.plan.Machines[m2])
 	}
 }
 
@@ -120,19 +120,26 @@ func TestReplacedLiveMachinesLeaveNoWattsOrRows(t *testing.T) {
 machines: [{name: m1, address: 127.1.0.1, domain: site}, {name: node%d, address: 127.1.1.%[1]d, domain: site, idle_watts: 500}]
 services: [{name: db, machines: [m1]}]`, version)
 	}
-	l := newRunningLedger(t, formatVersion(1))
-	for version := 2; version < 10; version++ {
-		l.applyWithReuse(formatVersion(version))
-		for id, machine := range l.plan.Machines {
-			if machine.IsRemoved && !machine.IsRevoked {
-				l.suspendMachines(0, region.MachineID(id))
-				l.submitControl(ActionStayOff, machine.Name)
+	for name, freeWatts := range map[string]func(testLedger, string){
+		"an operator": func(l testLedger, machine string) { l.submitControl(ActionStayOff, machine) },
+		"a sync":      func(l testLedger, _ string) { l.applyBatch(Batch{SyncUpdates: []SyncUpdate{{FreesIdleWatts: true}}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newRunningLedger(t, formatVersion(1))
+			for version := 2; version < 10; version++ {
+				l.applyWithReuse(formatVersion(version))
+				for id, machine := range l.plan.Machines {
+					if machine.IsRemoved && !machine.IsRevoked {
+						l.suspendMachines(0, region.MachineID(id))
+						freeWatts(l, machine.Name)
+					}
+				}
 			}
-		}
-	}
-	l.expectDraw(0, 500)
-	if name := l.plan.Machines[m2].Name; name == "node1" {
-		t.Errorf("the row of %s was never reused", name)
+			l.expectDraw(0, 500)
+			if name := l.plan.Machines[m2].Name; name == "node1" {
+				t.Errorf("the row of %s was never reused", name)
+			}
+		})
 	}
 }
 
@@ -220,5 +227,20 @@ func TestSyncReportFreesIdleWattsUntilTheMachineIsHeardOrDeclared(t *testing.T) 
 				t.Errorf("GetIdleDraw() = %v W, expected %v W", actual, test.expectedWatts)
 			}
 		})
+	}
+}
+
+// P3
+func TestSyncFencesNoInstanceOfAMachineThatIsDeclaredAgain(t *testing.T) {
+	body := strings.Replace(formatMachines(2), "name: m2,", "name: m2, idle_watts: 500,", 1)
+	l := newRunningLedger(t, body)
+	l.applyWithReuse(formatMachines(1))
+	l.applyBatch(Batch{Suspensions: []region.MachineID{m2}, SyncUpdates: []SyncUpdate{{FreesIdleWatts: true}}})
+	l.expectDraw(0, 0)
+	l.applyWithReuse(body)
+	id := l.plan.Machines[m2].Instances[0]
+	wasFenced := l.IsInstanceFenced(id)
+	if l.submitControl(ActionFence, "m2"); wasFenced || !l.IsInstanceFenced(id) {
+		t.Errorf("IsInstanceFenced = %t and then %t, expected true only after lumen fence", wasFenced, l.IsInstanceFenced(id))
 	}
 }

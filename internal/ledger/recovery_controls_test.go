@@ -92,6 +92,7 @@ func TestRecoveryEndsControlsThatPermitStarts(t *testing.T) {
 		submit    func(testLedger)
 		isInForce func(testLedger) bool
 	}{
+		{"a fence", func(l testLedger) { l.submitControl(ActionFence, "m1") }, func(l testLedger) bool { return l.GetMachine(m1).IsFenced }},
 		{"stay-off", func(l testLedger) { l.submitControl(ActionStayOff, "m1") }, func(l testLedger) bool { return l.GetMachine(m1).StaysOff }},
 		{"a waiver", func(l testLedger) { l.submitDatabaseControl(ActionWaive, "region") }, func(l testLedger) bool { return l.GetWaiver(0) != NotWaived }},
 		{

@@ -18,6 +18,10 @@ def wait_for_charged_count(cluster, expected_count):
     require(poll_until(lambda: get_draw() == expected_count * IDLE_WATTS, 30), f"the draw is {get_draw()} W, expected {expected_count * IDLE_WATTS} W")
 
 
+def is_reported_by_doctor(cluster):
+    return any(check["name"] == "removed_machines" and check["result"] == "failed" for check in json.loads(cluster.run_lumen("doctor", "--json").stdout)["checks"])
+
+
 def upgrade_cluster(cluster, binary):
     cluster.binary = binary
     for name in NODE_NAMES:
@@ -43,24 +47,21 @@ def check_deletion(cluster, is_silent_first=False, keeps_watts=False, is_upgrade
     if is_upgraded:
         upgrade_cluster(cluster, present_binary)
     deleted = cluster.machines[f"m{NODE_COUNT}"]
-
-    def silence_machine():
-        deleted.cut_power()
-        wait_until(lambda: "suspended" in cluster.get_explanation(f"machine/{deleted.name}"), 60, f"{deleted.name} is suspended")
-
     if is_silent_first:
-        silence_machine()
+        deleted.cut_power()
+        wait_until(lambda: cluster.get_progress().get("machines", {}).get("confirmed") == NODE_COUNT - 1, 60, f"{deleted.name} is suspended")
     version = kubernetes.get_plan_status()["version"]
     kubernetes.send_request("DELETE", f"/api/v1/nodes/{deleted.name}")
     wait_until(lambda: kubernetes.get_plan_status().get("version", 0) > version, 60, "the sync removes the machine")
     if not is_silent_first:
         kubernetes.wait_for_report()
         wait_for_charged_count(cluster, NODE_COUNT)
-        silence_machine()
+        deleted.cut_power()
+    if keeps_watts:
+        wait_until(lambda: is_reported_by_doctor(cluster), 60, "lumen doctor reports the silent machine")
     kubernetes.wait_for_report()
     wait_for_charged_count(cluster, NODE_COUNT if keeps_watts else NODE_COUNT - 1)
-    checks = {check["name"]: check["result"] for check in json.loads(cluster.run_lumen("doctor", "--json").stdout)["checks"]}
-    require((checks["removed_machines"] == "passed") != keeps_watts, f"the check removed_machines is {checks['removed_machines']}")
+    require(keeps_watts or not is_reported_by_doctor(cluster), "the check removed_machines fails")
     if not is_silent_first:
         deleted.boot()
         wait_for_charged_count(cluster, NODE_COUNT)
