@@ -35,7 +35,8 @@ func (s *State) GetSharedSnapshot() *Snapshot { return &Snapshot{s.GetSharedCopy
 
 func (u *usage) clone() usage {
 	return usage{
-		u.plan, slices.Clone(u.draw), slices.Clone(u.freedIdle), slices.Clone(u.machineStarts), slices.Clone(u.serviceStarts), slices.Clone(u.dependentCounts),
+		u.plan, slices.Clone(u.draw), slices.Clone(u.freedIdle), slices.Clone(u.machineStarts), slices.Clone(u.machineWarmups),
+		slices.Clone(u.serviceStarts), slices.Clone(u.dependentCounts),
 		u.limits, u.maxReplacementWatts,
 	}
 }

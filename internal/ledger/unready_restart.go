@@ -44,12 +44,27 @@ func (s *State) applyRestartRequest(id region.InstanceID) {
 	}
 }
 
-// awaitsRestartOfOther reports whether the service of id waits for another instance to be ready again. A failed attempt does
-// not end the wait: the overload may have caused it. No plan change updates the record, whose IDs may therefore be stale.
 func (s *State) awaitsRestartOfOther(id region.InstanceID) bool {
 	service := s.plan.GetServiceID(id)
+	return s.unreadyRestarts[service].Instance != id && s.awaitsRestart(service)
+}
+
+// FindRestartHosts returns the machines of the restarted instances for which a service waits.
+func (s *State) FindRestartHosts() map[region.MachineID]bool {
+	hosts := map[region.MachineID]bool{}
+	for service, restart := range s.unreadyRestarts {
+		if s.awaitsRestart(service) {
+			hosts[s.GetPlacement(restart.Instance).Machine] = true
+		}
+	}
+	return hosts
+}
+
+// awaitsRestart reports whether a service waits for an instance to be ready again. A failed attempt does not end
+// the wait: the overload may have caused it. No plan change updates the record, whose IDs may therefore be stale.
+func (s *State) awaitsRestart(service region.ServiceID) bool {
 	restart := s.unreadyRestarts[service]
-	if s.Time() >= restart.deadline || restart.Instance == id || int(restart.Instance.Original()) >= len(s.instances) ||
+	if s.Time() >= restart.deadline || int(restart.Instance.Original()) >= len(s.instances) ||
 		restart.Instance.IsReplacement() && !s.HasReplacement(restart.Instance) {
 		return false
 	}

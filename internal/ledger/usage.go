@@ -12,6 +12,7 @@ type usage struct {
 	draw            []region.Milliwatts           // by domain, over its subtree, idle watts included
 	freedIdle       []region.Milliwatts           // by domain: the idle_watts of the machines with StaysOff
 	machineStarts   []int32                       // by machine
+	machineWarmups  []int32                       // by machine: what its warmups hold of dependentCounts
 	serviceStarts   []int32                       // by service
 	dependentCounts []int32                       // by manifest.DependentLimitID
 	limits          [][]manifest.DependentLimitID // by service: its plan.FindDependentLimits
@@ -25,6 +26,7 @@ func newUsage(compiled *plan.Plan) usage {
 		draw:            make([]region.Milliwatts, len(compiled.Domains)),
 		freedIdle:       make([]region.Milliwatts, len(compiled.Domains)),
 		machineStarts:   make([]int32, len(compiled.Machines)),
+		machineWarmups:  make([]int32, len(compiled.Machines)),
 		serviceStarts:   make([]int32, len(compiled.Services)),
 		dependentCounts: make([]int32, compiled.CountDependentLimits()),
 		limits:          make([][]manifest.DependentLimitID, len(compiled.Services)),
@@ -63,6 +65,9 @@ func (u *usage) addStarts(placement plan.Instance, phase region.Phase, status Ma
 	for _, limit := range u.limits[placement.Service] {
 		if limit.IsHeldIn(phase) {
 			u.dependentCounts[limit] += sign
+			if phase != region.PhaseStarting {
+				u.machineWarmups[placement.Machine] += sign
+			}
 		}
 	}
 }
@@ -126,6 +131,11 @@ func (s *State) CountLimitHolders(limit manifest.DependentLimitID) int {
 // CountMachineStarts returns the number of starting instances and open preparations on a machine.
 func (s *State) CountMachineStarts(machine region.MachineID) int {
 	return int(s.usage.machineStarts[machine])
+}
+
+// HasLimitedWarmup reports whether a warmup on a machine counts toward a max_dependent_load.
+func (s *State) HasLimitedWarmup(machine region.MachineID) bool {
+	return s.usage.machineWarmups[machine] > 0
 }
 
 // IsMachineSaturated reports whether a machine has reached its max_starts.

@@ -409,3 +409,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A lost move went unnoticed if no agent answered `lumen recover`](repair-107-lost-move-without-an-answer.md)
 - [A dependency that collapsed under its clients stopped the recovery](field-06-collapsing-dependency.md)
 - [A sync kept the `idle_watts` of deleted nodes](connectors-114-idle-watts-of-deleted-nodes.md)
+- [A machine that died in a warmup held `max_dependent_load` permanently](field-32-machine-dies-in-a-warmup.md)

@@ -22,7 +22,11 @@ type testLeader struct {
 
 // newTestLeader returns a leader that has granted the one instance of each of two machines.
 func newTestLeader(t *testing.T) *testLeader {
-	compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+`services: [{name: a, machines: [m1, m2]}]`)
+	return newLeaderOfServices(t, `[{name: a, machines: [m1, m2]}]`)
+}
+
+func newLeaderOfServices(t *testing.T, services string) *testLeader {
+	compiled := regiontest.CompilePlan(t, regiontest.TwoMachines+"services: "+services)
 	l := &testLeader{t: t, Coordinator: New(0, ledger.NewState(compiled), NewConfig())}
 	l.startTerm(ledger.TermStartCold)
 	l.bootMachine(m1, "first")

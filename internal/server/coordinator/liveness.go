@@ -278,6 +278,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 	next := now.Add(l.timeout)
 	l.expiryTime = next
 	allHeardIndex, oldestWaitingBoot := l.state.Index(), region.LedgerIndex(0)
+	restartHosts := l.state.FindRestartHosts()
 	for i := range l.machines {
 		id, seen := region.MachineID(i), &l.machines[i]
 		machine := l.state.GetMachine(id)
@@ -297,7 +298,7 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 			if machine.BootIndex > l.state.Watermark() && (oldestWaitingBoot == 0 || machine.BootIndex < oldestWaitingBoot) {
 				oldestWaitingBoot = machine.BootIndex
 			}
-		case machine.Status == ledger.StatusAbsent || l.state.CountMachineStarts(id) == 0 && l.state.CountStopping(id) == 0 && l.state.CountPendingStops() == 0:
+		case machine.Status == ledger.StatusAbsent || !l.holdsUpOthers(id) && !restartHosts[id]:
 		case now.Sub(seen.since) >= absenceTimeout:
 			batch.Absences = append(batch.Absences, id)
 		default:
@@ -311,6 +312,11 @@ func (l *liveness) sweepMachines(now clock.Instant, batch *ledger.Batch) clock.I
 		batch.Watermark = allHeardIndex
 	}
 	return min(next, l.getPollTime())
+}
+
+// holdsUpOthers reports whether a start limit or a stop may wait for a silent machine to become absent.
+func (l *liveness) holdsUpOthers(id region.MachineID) bool {
+	return l.state.CountMachineStarts(id) > 0 || l.state.HasLimitedWarmup(id) || l.state.CountStopping(id) > 0 || l.state.CountPendingStops() > 0
 }
 
 // reviewHearing demotes a confirmed machine that is past its timeout, or whose view lags, so that only the grants which
