@@ -23,6 +23,7 @@ type hostIndex struct {
 	machines   []region.MachineID // by position
 	positions  []uint             // by machine
 	domainEnds []uint             // by domain: the position after its last machine
+	ownEnds    []uint             // likewise, without the machines of its subdomains, which follow its own
 
 	outsidePool       map[string]*bitset.BitSet
 	withPort          map[uint16]*bitset.BitSet
@@ -31,7 +32,7 @@ type hostIndex struct {
 
 func newHostIndex(compiled *plan.Plan) *hostIndex {
 	h := &hostIndex{
-		plan: compiled, positions: make([]uint, len(compiled.Machines)), domainEnds: make([]uint, len(compiled.Domains)),
+		plan: compiled, positions: make([]uint, len(compiled.Machines)), domainEnds: make([]uint, len(compiled.Domains)), ownEnds: make([]uint, len(compiled.Domains)),
 		outsidePool: map[string]*bitset.BitSet{}, withPort: map[uint16]*bitset.BitSet{}, withoutDependency: map[region.ServiceID]*bitset.BitSet{},
 	}
 	rootFirstPaths := make([][]region.DomainID, len(compiled.Domains))
@@ -46,7 +47,7 @@ func newHostIndex(compiled *plan.Plan) *hostIndex {
 		return slices.Compare(rootFirstPaths[compiled.GetDomain(a)], rootFirstPaths[compiled.GetDomain(b)])
 	})
 	for position, id := range h.machines {
-		h.positions[id] = uint(position)
+		h.positions[id], h.ownEnds[compiled.GetDomain(id)] = uint(position), uint(position)+1
 		for _, domain := range compiled.GetDomainPath(id) {
 			h.domainEnds[domain] = uint(position) + 1
 		}

@@ -72,3 +72,20 @@ func TestLargeServiceCountsItsStalledInstancesAgain(t *testing.T) {
 		t.Errorf("%d replacements, expected 1", count)
 	}
 }
+
+// The search begins at the machines of site itself, which take nothing.
+func TestSearchChecksThePowerOfADomainBelowOneWithMachines(t *testing.T) {
+	l := newTestLeader(t, PolicyDefault, `domains:
+  - {name: site, budget_watts: 1000}
+  - {name: full, parent: site, budget_watts: 50}
+  - {name: free, parent: site, budget_watts: 500}
+machines:
+  - {name: m1, address: 127.1.0.1, domain: site}
+  - {name: m2, address: 127.1.0.2, domain: site, spare_slots: 0}
+  - {name: m3, address: 127.1.0.3, domain: full}
+  - {name: m4, address: 127.1.0.4, domain: free}
+services: [{name: web, replace: always, start_watts: 100, run_watts: 100, machines: [m1]}]`)
+	l.suspendMachines(0)
+	l.advanceTime(10 * time.Minute)
+	l.expectReplacements("web/20000000 m4 starting")
+}

@@ -139,14 +139,14 @@ func (s *Scheduler) findHost(round *placementRound, original region.InstanceID) 
 				for fullCount < len(path) && isFull(path[fullCount]) {
 					fullCount++
 				}
-				end := hosts.domainEnds[path[max(0, fullCount-1)]]
-				if fullCount == 0 {
-					if best := s.findBestMachine(round, blocked, exclusions, position, end, original); best < end {
-						r.nextPosition = end
-						round.unavailable.Set(best)
-						round.room.take(path[0], service.StartWatts)
-						return hosts.machines[best], true
-					}
+				end := hosts.ownEnds[path[0]]
+				if fullCount > 0 {
+					end = hosts.domainEnds[path[fullCount-1]]
+				} else if best := s.findBestMachine(round, blocked, exclusions, position, end, original); best < end {
+					r.nextPosition = end
+					round.unavailable.Set(best)
+					round.room.take(path[0], service.StartWatts)
+					return hosts.machines[best], true
 				}
 				position = findPosition(exclusions, end, span[1])
 			}
