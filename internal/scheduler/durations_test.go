@@ -97,3 +97,25 @@ func TestContradictedRecordsYieldToTheEstimates(t *testing.T) {
 		l.expectStarting(startCounts{expectedFirst: 1})
 	}
 }
+
+func TestNewStartsDoNotRestoreTheTrustInContradictedRecords(t *testing.T) {
+	body := formatOneMachine(1000) + `
+  - {name: base, start_estimate: 40m, machines: [m1]}
+  - {name: app, start_estimate: 40m, depends_on: [base], machines: [m1]}`
+	l := newTestLeader(t, PolicyDefault, body)
+	for _, service := range []string{"base", "app"} {
+		l.advanceTime(3 * time.Second)
+		l.reportStarts(service, region.PhaseRunning)
+	}
+	l.advanceTime(time.Minute)
+
+	l.restartFromSnapshot(body)
+	l.expectStarting(startCounts{"base": 1})
+	l.advanceTime(40 * time.Minute)
+	l.applyBatch(ledger.Batch{}) // the samples follow the ledger time
+	l.reportStarts("base", region.PhaseRunning)
+	l.expectStarting(startCounts{"app": 1})
+	if l.AreRecordsTrusted() {
+		t.Error("AreRecordsTrusted() = true, although the only finished start has contradicted its record")
+	}
+}
