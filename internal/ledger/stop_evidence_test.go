@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -175,4 +176,18 @@ func TestSharedFeedEndsAStopOnASilentMachine(t *testing.T) {
 	l.expectStopHolds("db/2")
 	l.applyBatch(Batch{PowerEvidence: PowerEvidence{FeedOutages: []region.DomainID{0}}})
 	l.expectStopHolds("")
+}
+
+func TestEndedStopOfTheRegionDoesNotEndALaterStopOnASilentMachine(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.submitControl(ActionStop, "region")
+	for outage, expected := range []string{"", "db/2"} {
+		l.beginColdTerm()
+		l.rebootMachines(0, 1, 3, 4)
+		l.expectStopHolds(expected)
+		if outage == 0 {
+			l.submitControl(ActionStop, "db/2")
+			l.applyBatch(Batch{Time: l.Time() + time.Hour})
+		}
+	}
 }

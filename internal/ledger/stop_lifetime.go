@@ -104,6 +104,8 @@ func (s *State) releaseInstance(id region.InstanceID) {
 func (s *State) stopMachines(stopped target.Target) {
 	if stopped.Kind == target.Region {
 		s.stopRecords.regionIndex = s.index
+	}
+	if s.IsRegionStopped() { // a narrower order replaces that of the region for its instances
 		s.noteReachedOrder(s.index)
 	}
 	for id := range stopped.ListMachines(s.plan) {
@@ -165,8 +167,7 @@ func (s *State) pruneReachedOrders() {
 // cut off, so it takes evidence that it is off, or noteReachedOrder.
 func (s *State) mayExpireInSilence(id region.InstanceID) bool {
 	machine, stops := &s.machines[s.plan.Instances[id].Machine], &s.stopRecords
-	return !s.HasRules(Version4) || machine.IsFenced || machine.IsUnpowered ||
-		slices.Contains(stops.reachedIndexes, stops.getIndex(id)) || slices.Contains(stops.reachedIndexes, machine.stopIndex)
+	return !s.HasRules(Version4) || machine.IsFenced || machine.IsUnpowered || slices.Contains(stops.reachedIndexes, stops.getIndex(id))
 }
 
 // expireStops follows a reboot, a fence or a feed's outage. It ends the orders that precede a loss of power of half of the machines, on those that
@@ -250,6 +251,9 @@ func (s *State) restoreStops(machine region.MachineID) {
 	for _, id := range s.plan.ListHostedInstances(machine) {
 		if s.stopRecords.getIndex(id) == revocableExpiry {
 			s.holdInstance(id)
+			if slices.Contains(s.stopRecords.reachedIndexes, s.machines[machine].stopIndex) { // it continues that order
+				s.noteReachedOrder(s.index)
+			}
 		}
 	}
 }

@@ -412,3 +412,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A machine that died in a warmup held `max_dependent_load` permanently](field-32-machine-dies-in-a-warmup.md)
 - [A replacement was placed in a full domain below one with machines](reading-replacement-in-a-full-subdomain.md)
 - [Each wave of starts restored the trust in contradicted durations](reading-new-starts-restore-trust-in-records.md)
+- [An ended stop of the region let a second outage end a later stop](reading-ended-region-stop-ends-later-stop.md)
