@@ -29,6 +29,8 @@ func (l testLedger) registerMachines(rebootedCount int, inventory ...region.Inst
 // P3
 func TestRecoveryKeepsStandbyUnlessMachinesShowItsEnd(t *testing.T) {
 	laterGrant := region.InstanceState{Grant: region.Grant{Instance: 0, Generation: 5}, Phase: region.PhaseRunning}
+	completed, replacement := laterGrant, laterGrant
+	completed.Phase, replacement.Instance = region.PhaseCompleted, region.NewReplacementID(1, 1)
 	for name, test := range map[string]struct {
 		isBackupOlder, repeatsHandover bool
 		rebootedCount                  int
@@ -36,12 +38,14 @@ func TestRecoveryKeepsStandbyUnlessMachinesShowItsEnd(t *testing.T) {
 		expectedOwner                  Owner // of m1
 		expectsStandby                 bool
 	}{
-		"no change":                   {expectedOwner: OwnerScheduler, expectsStandby: true},
-		"one reboot":                  {rebootedCount: 1, expectedOwner: OwnerScheduler, expectsStandby: true},
-		"an outage":                   {rebootedCount: 5, expectedOwner: OwnerUndecided},
-		"a lost arm":                  {rebootedCount: 1, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerUndecided},
-		"a lost arm, then a handover": {repeatsHandover: true, rebootedCount: 1, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerScheduler, expectsStandby: true},
-		"a lost handover":             {isBackupOlder: true, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerScheduler, expectsStandby: true},
+		"no change":                    {expectedOwner: OwnerScheduler, expectsStandby: true},
+		"one reboot":                   {rebootedCount: 1, expectedOwner: OwnerScheduler, expectsStandby: true},
+		"an outage":                    {rebootedCount: 5, expectedOwner: OwnerUndecided},
+		"a lost arm":                   {rebootedCount: 1, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerUndecided},
+		"a lost arm and a completion":  {rebootedCount: 1, inventory: []region.InstanceState{completed}, expectedOwner: OwnerUndecided},
+		"a lost arm and a replacement": {rebootedCount: 1, inventory: []region.InstanceState{replacement}, expectedOwner: OwnerUndecided},
+		"a lost arm, then a handover":  {repeatsHandover: true, rebootedCount: 1, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerScheduler, expectsStandby: true},
+		"a lost handover":              {isBackupOlder: true, inventory: []region.InstanceState{laterGrant}, expectedOwner: OwnerScheduler, expectsStandby: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newRunningLedger(t, lifetimeRegion)

@@ -13,10 +13,12 @@ func (s *State) endOutdatedStandby(registration *Registration) {
 	if !s.isStandbyCarried || !s.machines[registration.Machine].IsUnaccounted || registration.HasPassedGate {
 		return
 	}
-	hasLaterGrant := func(id region.InstanceID) bool {
-		return findOpenGeneration(registration.Inventory, id) > s.GetInstance(id).Generation && s.IsLeftToScheduler(s.plan.GetService(id.Original()))
+	isLaterGrant := func(found region.InstanceState) bool { // it may have ended, or be of a replacement that the records lack
+		original := found.Instance.Original()
+		return found.Phase != region.PhaseIdle && int(original) < len(s.instances) && !found.Instance.IsPreparation() &&
+			found.Generation > s.GetInstance(found.Instance).Generation && s.IsLeftToScheduler(s.plan.GetService(original))
 	}
-	if slices.ContainsFunc(s.ListHosted(registration.Machine), hasLaterGrant) {
+	if slices.ContainsFunc(registration.Inventory, isLaterGrant) {
 		s.applyArm(nil)
 		s.recordEvent(Event{Action: ActionArm.String(), Target: target.Region.String(), Attribution: Attribution{
 			Actor: SystemActor, Reason: "the lost ledger gave grants after the standby that lumen recover found",
