@@ -33,15 +33,7 @@ def check_upgrade(restarts_sync, cluster):
     kubernetes.start_sync()
     kubernetes.wait_until_current()
 
-    cluster.binary = new_binary
-    for name in NODE_NAMES:
-        cluster.kill_node(name)
-        cluster.start_node(name)
-        time.sleep(5)
-        cluster.wait_for_leader()
-    for machine in cluster.machines.values():
-        machine.kill_agent()
-        machine.start_agent()
+    restart_with_binary(cluster, new_binary)
     if restarts_sync:
         kubernetes.kill_process("sync")
         kubernetes.start_sync()

@@ -22,18 +22,6 @@ def is_reported_by_doctor(cluster):
     return any(check["name"] == "removed_machines" and check["result"] == "failed" for check in json.loads(cluster.run_lumen("doctor", "--json").stdout)["checks"])
 
 
-def upgrade_cluster(cluster, binary):
-    cluster.binary = binary
-    for name in NODE_NAMES:
-        cluster.kill_node(name)
-        cluster.start_node(name)
-        time.sleep(5)
-        cluster.wait_for_leader()
-    for machine in cluster.machines.values():
-        machine.kill_agent()
-        machine.start_agent()
-
-
 def check_deletion(cluster, is_silent_first=False, keeps_watts=False, is_upgraded=False):
     present_binary = cluster.binary
     if is_upgraded:
@@ -45,7 +33,7 @@ def check_deletion(cluster, is_silent_first=False, keeps_watts=False, is_upgrade
     kubernetes.start_sync("1s", *["--keep-idle-watts"] * keeps_watts)
     kubernetes.wait_until_current()
     if is_upgraded:
-        upgrade_cluster(cluster, present_binary)
+        restart_with_binary(cluster, present_binary)
     deleted = cluster.machines[f"m{NODE_COUNT}"]
     if is_silent_first:
         deleted.cut_power()
