@@ -50,7 +50,7 @@ func (s *Scheduler) expireOverdueTimers(now clock.Instant) {
 				s.refreshLoss(grant.Instance)
 				s.replacer.blockages.observeMachine(s.plan.Instances[grant.Instance].Machine, true)
 				s.unparkMachine(s.plan.Instances[grant.Instance].Machine)
-				s.observed.requestReview(now)
+				s.observeOverdueStart(now, grant.Instance)
 				s.needsPass, s.preemption.isOutdated = true, true
 			}
 		}

@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/clock"
@@ -24,6 +26,14 @@ func (s *Scheduler) findLackedDependency(id region.InstanceID) (lacked region.Se
 		}
 	}
 	return lacked, exists
+}
+
+// observeOverdueStart has the next review judge a start that may hang.
+func (s *Scheduler) observeOverdueStart(now clock.Instant, id region.InstanceID) {
+	if s.observed.askingStarts[id] != nil {
+		s.observed.services[s.plan.GetServiceID(id)].isResuming = true
+	}
+	s.observed.requestReview(now)
 }
 
 // resumeService takes an edge whose dependency has become ready. The starts that waited for it are on time again.
@@ -59,39 +69,55 @@ func (s *durationSampler) discardUnfinishedSamples(id region.ServiceID) {
 
 // restartPrematureStarts excuses the attempts that have failed before a dependency was ready, and preempts the starts that have not noticed it since.
 func (s *Scheduler) restartPrematureStarts(now clock.Instant, batch *ledger.Batch, id region.ServiceID) {
-	service, edges := &s.observed.services[id], s.state.ListObservedDependencies(id)
+	service := &s.observed.services[id]
 	service.isResuming = false
-	if !slices.ContainsFunc(edges, func(edge ledger.ObservedEdge) bool { return !s.isMissing(edge.Dependency) }) {
+	if s.services[id].overdueCount == 0 && !slices.ContainsFunc(s.state.ListObservedDependencies(id), func(edge ledger.ObservedEdge) bool { return !s.isMissing(edge.Dependency) }) {
 		return
 	}
-	isAwaiting := s.isAwaitingDependency(id)
-	delay := s.getUsualDuration(id) * 3 / 2 // a start that has waited properly needs at most its whole duration
-	if service.hasResumed || isAwaiting {   // it is then probably a straggler, or still waiting
-		delay = max(delay, 2*s.GetOverdueDelay(id))
-	}
-	var victims []region.InstanceID
-	var dependency region.ServiceID
+	isAwaiting, victims := s.isAwaitingDependency(id), map[region.ServiceID][]region.InstanceID{}
 	for _, instance := range s.listAllInstances(id) {
-		record := s.state.GetInstance(instance)
-		if record.Phase != region.PhaseStarting && (record.Phase != region.PhaseIdle || record.Failures == 0) {
-			continue
-		}
-		lacked, exists := s.findLackedDependency(instance)
-		switch {
-		case !exists:
-		case record.Phase == region.PhaseIdle && isAwaiting:
+		switch record := s.state.GetInstance(instance); {
+		case record.Phase == region.PhaseStarting:
+			restartTime, lacked, isPending := s.getRestartTime(now, instance, isAwaiting)
+			if service.isResuming = service.isResuming || isPending; now >= restartTime {
+				victims[lacked] = append(victims[lacked], instance)
+			}
+		case record.Phase != region.PhaseIdle || record.Failures == 0:
+		case isAwaiting:
 			service.isResuming = service.isResuming || len(s.listMissingDependencies(id)) == 0 // a suspicion ends without resumeService
-		case record.Phase == region.PhaseIdle:
-			s.ExcuseAttempts(batch, instance, int(record.Failures))
 		default:
-			service.isResuming = true
-			readyTime := max(s.observed.services[lacked].readyTime, s.getStartTime(instance))
-			if now >= readyTime.Add(delay) || !isAwaiting && !service.hasResumed && s.isUrgentRestart(instance, lacked) {
-				victims, dependency = append(victims, instance), lacked
+			if _, exists := s.findLackedDependency(instance); exists {
+				s.ExcuseAttempts(batch, instance, int(record.Failures))
 			}
 		}
 	}
-	s.PreemptStarts(now, batch, ledger.PreemptionYield, victims, fmt.Sprintf("they began before %s was ready, and have not become ready since", s.plan.Services[dependency].Name))
+	for _, lacked := range slices.Sorted(maps.Keys(victims)) {
+		s.PreemptStarts(now, batch, ledger.PreemptionYield, victims[lacked], fmt.Sprintf("they began before %s was ready, and have not become ready since", s.plan.Services[lacked].Name))
+	}
+}
+
+// getRestartTime returns when a start that has preceded lacked counts as hung, or clock.Never. isPending means that it may yet do so.
+func (s *Scheduler) getRestartTime(now clock.Instant, id region.InstanceID, isAwaiting bool) (restartTime clock.Instant, lacked region.ServiceID, isPending bool) {
+	o, service := &s.observed, s.plan.GetServiceID(id)
+	delay := 2 * s.GetOverdueDelay(service) // for a likely straggler, or a start that may still be waiting
+	lacked, hasEdge := s.findLackedDependency(id)
+	switch start := o.askingStarts[id]; {
+	case hasEdge && (isAwaiting || o.services[service].hasResumed):
+	case hasEdge && s.isUrgentRestart(id, lacked):
+		delay = 0
+	case hasEdge:
+		delay = s.getUsualDuration(service) * 3 / 2 // a start that has waited properly needs at most its whole duration
+	case start == nil || !s.getCondition(now, id).isOverdue:
+		return clock.Never, 0, false
+	default: // its lookups were ascribed to another service, or to another cause
+		asked := slices.MaxFunc(start.lookups, func(a, b askedService) int {
+			return cmp.Compare(o.services[a.service].readyTime, o.services[b.service].readyTime)
+		})
+		if lacked = asked.service; o.services[lacked].readyTime < s.getStartTime(id) {
+			return clock.Never, 0, true
+		}
+	}
+	return max(o.services[lacked].readyTime, s.getStartTime(id)).Add(delay), lacked, true
 }
 
 // isUrgentRestart reports whether priority 0 needs a start that has kept asking for dependency almost since its launch. A restart

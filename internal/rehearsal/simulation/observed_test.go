@@ -234,6 +234,18 @@ func TestLookupsWithoutASenderAreIntersected(t *testing.T) {
 	run.expectRecovery(2)
 }
 
+// The lookups of small are ascribed to app, which has more machines.
+func TestHungStartIsRestartedOnAmbiguousLookups(t *testing.T) {
+	config := loadTables(t, twoMachines+`services:
+- {name: db, machines: [m1], start_estimate: 100s}
+- {name: app, machines: [m1, m2], start_estimate: 20s}
+- {name: small, machines: [m2], start_estimate: 10s}`, tables{"dependencies": "app,db,wait,;small,db,hang,"})
+	config.HidesLookupSenders = true
+	run := runTraced(t, config)
+	run.expectTimes("start small/0", 0, 100+2*130)
+	run.expectRecovery(1)
+}
+
 func TestDisabledInferenceObservesNothing(t *testing.T) {
 	run := runTraced(t, disableInference(loadTables(t, formatPair("start_estimate: 100s", ""), tables{"dependencies": "app,db,hang,"})))
 	if !reflect.DeepEqual(run.Observed, []measure.ObservedEdge{}) || run.PreemptionCount > 0 {
