@@ -11,7 +11,7 @@ import (
 )
 
 // maxTrialInterval is the time between the trials of a service whose missing dependencies are on their way to min_ready.
-const maxTrialInterval = 10 * time.Minute
+const maxTrialInterval = 5 * time.Minute
 
 // trials test the wait of a service: each opens its gate for one wave.
 //

@@ -130,6 +130,14 @@ func TestWaitingStartYieldsToItsDependency(t *testing.T) {
 	}
 }
 
+// The start also fills its own max_starts, which is the first limit that the ledger names.
+func TestWaitingStartYieldsALimitOnDependents(t *testing.T) {
+	runTraced(t, loadTables(t, twoMachines+`services:
+- {name: dns, machines: [m1], max_dependent_starts: 1}
+- {name: app, machines: [m1], priority: 0, max_starts: 1, depends_on: [dns]}
+- {name: db, machines: [m2], priority: 4, depends_on: [dns]}`, tables{"dependencies": "app,db,wait,"})).expectRecovery(1)
+}
+
 func TestHungStartHoldsUpNoOther(t *testing.T) {
 	run := runTraced(t, loadTables(t, singleStartMachine+`services:
 - {name: hung, machines: [m1], priority: 0, start_estimate: 20s}
