@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts 60 real clients behind one PostgreSQL server on one core, with no declared limit, and prints one CSV row per run.
 
-Each client needs one query of about half a second of CPU time, and repeats it after a timeout of 5 s. So about 10 can start together, and
+Each client needs one query of about 0.3 s of CPU time, and repeats it after a timeout of 5 s. So about 15 can start together, and
 of 60 none ever does. All also depend on an idle Redis server. It needs root, PostgreSQL, Redis, and $LUMEN and $LUMEND.
 
 Clients:  cancelling   statement_timeout ends a query. The server's probe passes throughout.
@@ -10,7 +10,7 @@ Clients:  cancelling   statement_timeout ends a query. The server's probe passes
 Modes:    on           The defaults.
           failover     The leader is killed when a quarter of the clients is ready, and stays down.
           off          Without windows.
-          limit        Without windows, and with max_dependent_starts: 8. This is the reference.
+          limit        Without windows, and with max_dependent_starts: 6. This is the reference.
 """
 
 import argparse
@@ -25,17 +25,18 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "tests/regression/field"))
 import harness
 
-CLIENT_COUNT, QUERY_TIMEOUT_SECONDS, TRUE_LIMIT = 60, 5, 8
+CLIENT_COUNT, QUERY_TIMEOUT_SECONDS, TRUE_LIMIT = 60, 5, 6
 MACHINE_NAMES = ["m1", "m2", "m3", "m4"]
 CLIENT_KINDS, MODES = ["cancelling", "abandoning", "one-service"], ["on", "failover", "off", "limit"]
 COLUMNS = ["clients", "mode", "ready_count", "seconds", "launch_count", "failed_query_count"]
 POSTGRES_SCRIPT = """PATH=$(printf '%s\\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
 if [ ! -d cluster ]; then
   initdb --no-sync --auth trust cluster
-  echo 'CREATE TABLE products AS SELECT id, md5(id::text) AS name FROM generate_series(1, 400000) AS id' | postgres --single -D cluster postgres
+  echo 'CREATE TABLE products AS SELECT id, md5(id::text) AS name FROM generate_series(1, 200000) AS id' | postgres --single -D cluster postgres
   echo 'host all all 127.0.0.0/8 trust' >cluster/pg_hba.conf
 fi
-exec taskset -c "$0" postgres -D cluster -h "$LUMEN_ADDRESS" -p "$LUMEN_PORT" -k '' -c dynamic_shared_memory_type=mmap -c max_parallel_workers_per_gather=0
+eval "$0"
+exec postgres -D cluster -h "$LUMEN_ADDRESS" -p "$LUMEN_PORT" -k '' -c dynamic_shared_memory_type=mmap -c max_parallel_workers_per_gather=0
 """
 CLIENT_SCRIPT = harness.LOOKUP_SCRIPT + """import subprocess
 def load_catalog():
@@ -50,7 +51,7 @@ serve_http(open_listener())
 """
 
 
-def build_services(client_kind: str, mode: str, core: int) -> list[dict[str, Any]]:
+def build_services(client_kind: str, mode: str, confinement: str) -> list[dict[str, Any]]:
     is_abandoning = client_kind == "abandoning"
     prefix, statement_timeout = (["timeout", "--foreground", str(QUERY_TIMEOUT_SECONDS)], "0") if is_abandoning else ([], f"{QUERY_TIMEOUT_SECONDS}s")
     client = {"depends_on": ["postgres", "redis"], "start_estimate": "3s",
@@ -59,7 +60,7 @@ def build_services(client_kind: str, mode: str, core: int) -> list[dict[str, Any
     size = CLIENT_COUNT if client_kind == "one-service" else 3
     probe = ["psql", "-X", "-c", "SELECT 1"] if is_abandoning else ["pg_isready"]
     return [
-        {"name": "postgres", "port": 5432, "user": "postgres", "start_estimate": "5s", "command": ["sh", "-ec", POSTGRES_SCRIPT, str(core)],
+        {"name": "postgres", "port": 5432, "user": "postgres", "start_estimate": "5s", "command": ["sh", "-ec", POSTGRES_SCRIPT, confinement],
          "probe": {"exec": [*probe, "-U", "postgres", "-h", "${LUMEN_ADDRESS}", "-p", "${LUMEN_PORT}"], "timeout": "5s"},
          "max_dependent_starts": TRUE_LIMIT if mode == "limit" else 0},
         {"name": "redis", "port": 6379, "command": ["redis-server", "--save", "", "--bind", "${LUMEN_ADDRESS}"]},
@@ -67,9 +68,9 @@ def build_services(client_kind: str, mode: str, core: int) -> list[dict[str, Any
     ]
 
 
-def run_herd(arguments: argparse.Namespace, client_kind: str, mode: str, core: int, cluster: Any) -> list[Any]:
+def run_herd(arguments: argparse.Namespace, client_kind: str, mode: str, confinement: str, cluster: Any) -> list[Any]:
     """The seconds count from the first launch of a client."""
-    cluster.start(build_services(client_kind, mode, core), MACHINE_NAMES, excluded_machines=MACHINE_NAMES)
+    cluster.start(build_services(client_kind, mode, confinement), MACHINE_NAMES, excluded_machines=MACHINE_NAMES)
     for directory in (harness.SCRATCH, cluster.cluster_directory, cluster.cluster_directory / "machines"):
         directory.chmod(0o711)  # for the user postgres
     cluster.wait_for_leader()
@@ -100,14 +101,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--clients", nargs="+", choices=CLIENT_KINDS, default=CLIENT_KINDS)
     parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES)
-    parser.add_argument("--cores", type=int, nargs="+", default=[max(os.sched_getaffinity(0))], help="one for the server of each concurrent run")
+    parser.add_argument("--confine", nargs="+", default=[f"taskset -cp {max(os.sched_getaffinity(0))} $$"], metavar="COMMAND",
+                        help="for each concurrent run, a shell command by which the user postgres limits itself to one core. "
+                             "On a busy host, join a cgroup with that quota: 'echo $$ >CGROUP/cgroup.procs'")
     parser.add_argument("--timeout", type=int, default=300, help="seconds of each run")
     parser.add_argument("--verbose", action="store_true", help="print lumen status and lumen events after each run")
     arguments = parser.parse_args()
     print(*COLUMNS, sep=",", flush=True)
     runs = itertools.product(arguments.clients, arguments.modes)
-    while batch := list(zip(arguments.cores, runs)):
-        variants = {"-".join(run): functools.partial(run_herd, arguments, *run, core) for core, run in batch}
+    while batch := list(zip(arguments.confine, runs)):
+        variants = {"-".join(run): functools.partial(run_herd, arguments, *run, confinement) for confinement, run in batch}
         for variant_id, (verdict, row) in harness.collect_results(variants, arguments.timeout + 200).items():
             if verdict != "pass":
                 sys.exit(f"{variant_id}: {row}")
