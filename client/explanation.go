@@ -55,7 +55,12 @@ const (
 	CauseRemovedMachine CauseKind = "removed_machine"
 	CauseNoRestartRoom  CauseKind = "no_restart_room" // a budget holds the admitted instances, but not the restart of each
 
-	CauseDisabledInference CauseKind = "disabled_inference"
+	CauseObservedEdge         CauseKind = "observed_edge"         // never a root cause
+	CauseUndeclaredDependency CauseKind = "undeclared_dependency" // starts wait for a service that they ask for
+	CauseSuspectedCycle       CauseKind = "suspected_cycle"
+	CauseWindow               CauseKind = "window"
+	CauseCollapse             CauseKind = "collapse" // its window is draining or testing
+	CauseDisabledInference    CauseKind = "disabled_inference"
 
 	CauseNoCaller        CauseKind = "no_caller"
 	CauseUnplannedCaller CauseKind = "unplanned_caller"

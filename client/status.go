@@ -122,6 +122,9 @@ type Progress struct {
 	Alarms []string `json:"alarms"`
 	// Holds are the operators' orders that are in force: a pause, stop orders, a lowered min_ready and standby.
 	Holds []Cause `json:"holds"`
+	// Inferences lists up to 100 of InferenceCounts: cycles, collapses, what delays a start now, and then the rest.
+	Inferences      []Cause         `json:"inferences"`
+	InferenceCounts InferenceCounts `json:"inference_counts"`
 	// Plan has real durations in a drill too.
 	Plan PlanStatus `json:"plan"`
 

@@ -145,13 +145,13 @@ def time_diagnoses():
 def time_reads():
     machine, instance = machines[0][0], f"{services[0]}/{local_index}"
     time_diagnoses()
-    for name in ("events", "member list", "certificate list", "plans"):
+    for name in ("dependencies", "events", "member list", "certificate list", "plans"):
         timer.time_command(name, HANDSHAKE_SECONDS, repeats=3)
 
     leader = find_leader()
     timer.time_request("GET /", HANDSHAKE_SECONDS, leader, "/", CREDENTIALS, target="dashboard in 2 s")
     for path in ("/-/healthy", "/-/ready", *(f"/v1/{route}" for route in (
-            "host", "host/certificate", "search?q=end", "cycles", "timeline", "recording", "events", "certificates", "certificates/hosts", "plans", "members"))):
+            "host", "host/certificate", "search?q=end", "cycles", "dependencies", "timeline", "recording", "events", "certificates", "certificates/hosts", "plans", "members"))):
         timer.time_request(f"GET {path}", HANDSHAKE_SECONDS, leader, path, CREDENTIALS)
     segment = json.loads(send_request(leader, "/v1/recording", CREDENTIALS)[1])["segments"][0]
     timer.time_request("GET /v1/recording/NAME", HANDSHAKE_SECONDS + segment["bytes"] / PARSE_BYTES_PER_SECOND, leader, f"/v1/recording/{segment['name']}", CREDENTIALS)

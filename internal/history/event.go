@@ -94,11 +94,15 @@ const (
 	DomainPowerOff   // Domain, or region.NoDomain for the region; only where breakers are thermal
 	DomainPowerOn    // the same; it ends one DomainPowerOff
 
-	// What the ledger has stored about undeclared dependencies. Each ledger node records these.
+	// What the ledger has stored about undeclared dependencies and overloads. Each ledger node records these.
 
-	EdgeObserved // LedgerIndex, Service and, as Digest, its dependency
-	EdgeDropped  // the same
+	EdgeObserved  // LedgerIndex, Service, its dependency as Digest, and the evidence as Detail
+	EdgeDropped   // the same, without Detail
+	WindowChanged // LedgerIndex, Service, and a Window as Detail
 )
+
+// IsInference reports whether the kind is a change of an observed edge or a window.
+func (k Kind) IsInference() bool { return k == EdgeObserved || k == EdgeDropped || k == WindowChanged }
 
 // IsPreparation reports whether the kind is an event of a prepare command.
 func (k Kind) IsPreparation() bool { return k == PreparationStart || k == PreparationExit }

@@ -50,7 +50,8 @@ type RecordedEntry struct {
 	// Empty, or one for each of machines: 1 if it is attested to stay off, plus 2 if a shared feed shows it unpowered.
 	MachineFlags []byte `protobuf:"bytes,182,opt,name=machine_flags,json=machineFlags,proto3" json:"machine_flags,omitempty"`
 	// The region is paused after this entry.
-	IsPaused      bool `protobuf:"varint,183,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	IsPaused      bool                       `protobuf:"varint,183,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Inferences    []*RecordedEntry_Inference `protobuf:"bytes,184,rep,name=inferences,proto3" json:"inferences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +217,13 @@ func (x *RecordedEntry) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *RecordedEntry) GetInferences() []*RecordedEntry_Inference {
+	if x != nil {
+		return x.Inferences
+	}
+	return nil
 }
 
 // With a checkpoint, the message lists the whole state instead of the changes.
@@ -518,12 +526,80 @@ func (x *RecordedEntry_MinReady) GetCount() uint32 {
 	return 0
 }
 
+// An event of the kind EdgeObserved, EdgeDropped or WindowChanged of a history, with its fields.
+type RecordedEntry_Inference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
+	Dependency    uint32                 `protobuf:"varint,3,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedEntry_Inference) Reset() {
+	*x = RecordedEntry_Inference{}
+	mi := &file_lumen_v1_recording_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedEntry_Inference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedEntry_Inference) ProtoMessage() {}
+
+func (x *RecordedEntry_Inference) ProtoReflect() protoreflect.Message {
+	mi := &file_lumen_v1_recording_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedEntry_Inference.ProtoReflect.Descriptor instead.
+func (*RecordedEntry_Inference) Descriptor() ([]byte, []int) {
+	return file_lumen_v1_recording_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *RecordedEntry_Inference) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Inference) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Inference) GetDependency() uint32 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+func (x *RecordedEntry_Inference) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 var File_lumen_v1_recording_proto protoreflect.FileDescriptor
 
 const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\xe0\n" +
-	"\n" +
+	"\x18lumen/v1/recording.proto\x12\blumen.v1\"\x97\f\n" +
 	"\rRecordedEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12B\n" +
@@ -548,7 +624,10 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\x12prepared_instances\x18\xb4\x01 \x03(\rR\x11preparedInstances\x128\n" +
 	"\x17preparation_generations\x18\xb5\x01 \x03(\rR\x16preparationGenerations\x12$\n" +
 	"\rmachine_flags\x18\xb6\x01 \x01(\fR\fmachineFlags\x12\x1c\n" +
-	"\tis_paused\x18\xb7\x01 \x01(\bR\bisPaused\x1a\xd9\x01\n" +
+	"\tis_paused\x18\xb7\x01 \x01(\bR\bisPaused\x12B\n" +
+	"\n" +
+	"inferences\x18\xb8\x01 \x03(\v2!.lumen.v1.RecordedEntry.InferenceR\n" +
+	"inferences\x1a\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -574,7 +653,14 @@ const file_lumen_v1_recording_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\rR\x05phase\x1a:\n" +
 	"\bMinReady\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05countB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
+	"\x05count\x18\x02 \x01(\rR\x05count\x1aq\n" +
+	"\tInference\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x03 \x01(\rR\n" +
+	"dependency\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detailB*Z(lumen.example/lumen.git/internal/lumenpbb\x06proto3"
 
 var (
 	file_lumen_v1_recording_proto_rawDescOnce sync.Once
@@ -588,24 +674,26 @@ func file_lumen_v1_recording_proto_rawDescGZIP() []byte {
 	return file_lumen_v1_recording_proto_rawDescData
 }
 
-var file_lumen_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_lumen_v1_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_lumen_v1_recording_proto_goTypes = []any{
 	(*RecordedEntry)(nil),             // 0: lumen.v1.RecordedEntry
 	(*RecordedEntry_Checkpoint)(nil),  // 1: lumen.v1.RecordedEntry.Checkpoint
 	(*RecordedEntry_Event)(nil),       // 2: lumen.v1.RecordedEntry.Event
 	(*RecordedEntry_Replacement)(nil), // 3: lumen.v1.RecordedEntry.Replacement
 	(*RecordedEntry_MinReady)(nil),    // 4: lumen.v1.RecordedEntry.MinReady
+	(*RecordedEntry_Inference)(nil),   // 5: lumen.v1.RecordedEntry.Inference
 }
 var file_lumen_v1_recording_proto_depIdxs = []int32{
 	1, // 0: lumen.v1.RecordedEntry.checkpoint:type_name -> lumen.v1.RecordedEntry.Checkpoint
 	2, // 1: lumen.v1.RecordedEntry.events:type_name -> lumen.v1.RecordedEntry.Event
 	3, // 2: lumen.v1.RecordedEntry.replacements:type_name -> lumen.v1.RecordedEntry.Replacement
 	4, // 3: lumen.v1.RecordedEntry.min_readies:type_name -> lumen.v1.RecordedEntry.MinReady
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: lumen.v1.RecordedEntry.inferences:type_name -> lumen.v1.RecordedEntry.Inference
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_lumen_v1_recording_proto_init() }
@@ -619,7 +707,7 @@ func file_lumen_v1_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lumen_v1_recording_proto_rawDesc), len(file_lumen_v1_recording_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"lumen.example/lumen.git/internal/base/terminal"
 	"lumen.example/lumen.git/internal/rehearsal/measure"
 	"lumen.example/lumen.git/internal/rehearsal/verify"
 )
@@ -87,9 +88,15 @@ func (r Result) writeTotals(text *strings.Builder) {
 	writeCount("preemption_count", r.PreemptionCount)
 	writeCount("shed_count", r.ShedCount)
 	writeCount("observed", len(r.Observed))
-	writeList(text, r.Observed, func(edge measure.ObservedEdge) string { return edge.Service + " needs " + edge.Dependency })
+	writeList(text, r.Observed, func(edge measure.ObservedEdge) string {
+		return edge.Service + " needs " + edge.Dependency + ": " + edge.Evidence
+	})
 	writeCount("suspected_cycles", len(r.SuspectedCycles))
 	writeList(text, r.SuspectedCycles, func(cycle []string) string { return strings.Join(cycle, " -> ") + " -> " + cycle[0] })
+	writeCount("windows", len(r.Windows))
+	writeList(text, r.Windows, func(window measure.Window) string {
+		return fmt.Sprintf("%s from %.3f s, %s, with a limit of %d: %s", window.Service, window.BeginSeconds, window.State, window.Limit, window.Evidence)
+	})
 	writeCount("collapses", len(r.Collapses))
 	writeList(text, r.Collapses, func(collapse measure.Collapse) string {
 		if collapse.EndSeconds == nil {
@@ -103,7 +110,7 @@ func (r Result) writeTotals(text *strings.Builder) {
 
 func writeList[Item any](text *strings.Builder, items []Item, formatItem func(Item) string) {
 	for _, item := range items[:min(len(items), maxListedItems)] {
-		fmt.Fprintf(text, "  %s\n", formatItem(item))
+		fmt.Fprintf(text, "  %s\n", terminal.EscapeLine(formatItem(item)))
 	}
 	if len(items) > maxListedItems {
 		fmt.Fprintf(text, "  and %d more; --json lists all\n", len(items)-maxListedItems)

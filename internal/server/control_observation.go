@@ -10,6 +10,7 @@ import (
 	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/server/control"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
@@ -39,7 +40,7 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 	for _, excuse := range changes.Excuses {
 		recordGrant(excuse.Grant, history.DetailExcuse, excuse.AttemptCount)
 	}
-	r.coordinator.RecordEdges(changes, func(event history.Event) {
+	coordinator.RecordInferences(state, changes, func(event history.Event) {
 		event.Time, event.Node = now, r.config.Node
 		r.config.Recorder.Record(event)
 	})

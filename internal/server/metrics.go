@@ -93,6 +93,11 @@ func collectProgress(scrape *metrics.Scrape, progress *client.Progress) {
 		"ready": replacements.Ready, "starting": replacements.Starting, "waiting": replacements.Waiting, "failing": replacements.Failing,
 		"held": replacements.Held, "on_silent_machines": replacements.OnSilentMachines,
 	})
+	inferred := progress.InferenceCounts
+	scrape.AddCounts("lumen_region_inferences", "What Lumen has inferred beyond the manifest. A draining window is ending a collapse.", "kind", map[string]int{
+		"observed_edge": inferred.ObservedEdges, "suspected_cycle": inferred.SuspectedCycles,
+		"window": inferred.Windows - inferred.DrainingWindows, "draining_window": inferred.DrainingWindows,
+	})
 	scrape.AddGauge("lumen_region_decisions", "Decisions about lost machines that wait for an operator.", float64(progress.DecisionCount))
 	scrape.AddGauge("lumen_region_stalls", "Root causes that need an operator.", float64(progress.StallCount))
 	scrape.AddGauge("lumen_region_alarms", "Alarms that lumen status shows.", float64(len(progress.Alarms)))

@@ -41,6 +41,12 @@ func (s *statusService) registerHandlers(mux *http.ServeMux) {
 		cycles.Source = s.describeSource(diagnosis)
 		return cycles, nil
 	}))
+	mux.Handle("GET /v1/dependencies", operatorHandler(func(*http.Request) (any, *client.Error) {
+		diagnosis := s.getDiagnosis()
+		dependencies := diagnosis.GetDependencies()
+		dependencies.Source = s.describeSource(diagnosis)
+		return dependencies, nil
+	}))
 }
 
 func (s *statusService) handleStatus(request *http.Request) (any, *client.Error) {

@@ -17,6 +17,7 @@ import (
 type ObservedEdge struct {
 	Service    string `json:"service"`
 	Dependency string `json:"dependency"`
+	Evidence   string `json:"evidence"`
 }
 
 type servicePair struct{ service, dependency region.ServiceID }
@@ -25,11 +26,12 @@ type servicePair struct{ service, dependency region.ServiceID }
 type edgeRecord struct {
 	index      region.LedgerIndex
 	isObserved bool
+	evidence   string
 }
 
 func (t *Tracker) observeEdge(event *history.Event) {
 	if pair := (servicePair{event.Service, region.ServiceID(event.Digest)}); event.LedgerIndex >= t.edges[pair].index {
-		t.edges[pair] = edgeRecord{event.LedgerIndex, event.Kind == history.EdgeObserved}
+		t.edges[pair] = edgeRecord{event.LedgerIndex, event.Kind == history.EdgeObserved, event.Detail}
 	}
 }
 
@@ -59,7 +61,7 @@ func (t *Tracker) listObservations() (edges []ObservedEdge, cycles [][]string) {
 	}
 	declaredCount := len(arcs)
 	for _, pair := range pairs {
-		edges = append(edges, ObservedEdge{t.layout.Services[pair.service].Name, t.layout.Services[pair.dependency].Name})
+		edges = append(edges, ObservedEdge{t.layout.Services[pair.service].Name, t.layout.Services[pair.dependency].Name, t.edges[pair].evidence})
 		arcs = append(arcs, digraph.Arc{From: digraph.Vertex(pair.service), To: digraph.Vertex(pair.dependency)})
 	}
 	for _, cycle := range digraph.New(len(t.services), arcs).ListShortestCycles(digraph.ArcIndex(declaredCount)) {

@@ -15,6 +15,7 @@ const maxExpectedCollapses = 10
 type Totals struct {
 	BreakerTrips    []BreakerTrip `json:"breaker_trips"`
 	Collapses       []Collapse    `json:"collapses"`
+	Windows         []Window      `json:"windows"`
 	AttemptCount    int           `json:"attempt_count"`
 	PreemptionCount int           `json:"preemption_count"`
 	ShedCount       int           `json:"shed_count"`

@@ -16,7 +16,7 @@ func TestTotalsCountEachProcessOnce(t *testing.T) {
 		6 start+ready app/0 generation=2; 7 collapse db; 8 recover db; 9 stop app/0 shed generation=2; 10 collapse db; 11 thermal_trip right`) {
 		tracker.Observe(&event)
 	}
-	expected := Totals{[]BreakerTrip{{"right", 11}}, []Collapse{{"db", 7, new(8.0)}, {"db", 10, nil}}, 3, 1, 1}
+	expected := Totals{[]BreakerTrip{{"right", 11}}, []Collapse{{"db", 7, new(8.0)}, {"db", 10, nil}}, []Window{}, 3, 1, 1}
 	if measures := tracker.Finish(historytest.ToInstant(12)); !reflect.DeepEqual(measures.Totals, expected) || measures.ServingSeconds != nil || measures.ServicesUnserved != 1 {
 		t.Errorf("measures = %+v, expected %+v and db unserved", measures, expected)
 	}

@@ -134,7 +134,7 @@ func NewTrackerWithoutTightBounds(layout *topology.Topology, actual *scenario.Sc
 func newTracker(layout *topology.Topology, actual *scenario.Scenario, origin clock.Instant, speed clock.Speed) *Tracker {
 	ideal := newIdealSchedule(layout, actual)
 	t := &Tracker{
-		layout: ideal.layout.Fork(), declaredGraph: &layout.Graph, totals: Totals{BreakerTrips: []BreakerTrip{}, Collapses: []Collapse{}}, actual: actual, analysis: ideal.Analysis, replacements: &ideal.replacements, origin: origin, speed: speed,
+		layout: ideal.layout.Fork(), declaredGraph: &layout.Graph, totals: Totals{BreakerTrips: []BreakerTrip{}, Collapses: []Collapse{}, Windows: []Window{}}, actual: actual, analysis: ideal.Analysis, replacements: &ideal.replacements, origin: origin, speed: speed,
 		getBounds:  sync.OnceValue(ideal.computeBounds),
 		instances:  make([]instanceState, len(layout.ServiceOf)),
 		services:   make([]serviceState, len(layout.Services)),
@@ -211,6 +211,8 @@ func (t *Tracker) Observe(event *history.Event) {
 		t.setCollapsed(event.Service, event.Kind == history.CollapseBegin)
 	case history.EdgeObserved, history.EdgeDropped:
 		t.observeEdge(event)
+	case history.WindowChanged:
+		t.observeWindow(event)
 	case history.NodeFaultBegin:
 		if t.isPermanentFault(scenario.Action(event.Detail), event.Node) {
 			t.lostNodes[event.Node] = true

@@ -29,7 +29,12 @@ func (r *run) followLastPlan() error {
 	r.manifest, r.scenario = declared, nil
 	r.replayEvents = func(observe func(*history.Event)) error {
 		return replayAll(func(event *history.Event) {
-			if original, number := region.SplitOrdinal(event.Index); event.Kind == history.CollapseBegin || event.Kind == history.CollapseEnd {
+			if original, number := region.SplitOrdinal(event.Index); event.Kind == history.EdgeObserved || event.Kind == history.EdgeDropped {
+				if len(declaration.Ordinals[event.Service]) > 0 && len(declaration.Ordinals[event.Digest]) > 0 {
+					event.Service, event.Digest = serviceIDs[event.Service], uint64(serviceIDs[event.Digest])
+					observe(event)
+				}
+			} else if event.Kind == history.CollapseBegin || event.Kind == history.CollapseEnd || event.Kind == history.WindowChanged {
 				if len(declaration.Ordinals[event.Service]) > 0 {
 					event.Service = serviceIDs[event.Service]
 					observe(event)

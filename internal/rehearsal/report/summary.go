@@ -41,7 +41,7 @@ func listEndedStalls(path *planning.CriticalPath, actions []Action) []EndedStall
 
 // composeSummary says which promise was broken, why the recovery took as long as it did, and what is still down.
 func (r *Report) composeSummary() []string {
-	return slices.Concat([]string{}, r.describeViolations(), r.describePresent(), r.describeDuration(), r.describeOverloads(), r.describeLowering(), r.describeRemainder())
+	return slices.Concat([]string{}, r.describeViolations(), r.describePresent(), r.describeDuration(), r.describeOverloads(), r.describeInferences(), r.describeLowering(), r.describeRemainder())
 }
 
 func (r *Report) describeOverloads() (sentences []string) {

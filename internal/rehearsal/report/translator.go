@@ -32,7 +32,8 @@ type translator struct {
 	hosts      replacementHosts
 	machines   []mirroredMachine
 	budgets    []region.Milliwatts
-	minReadies map[region.ServiceID]int // those that an operator has set
+	minReadies map[region.ServiceID]int     // those that an operator has set
+	edges      map[[2]region.ServiceID]bool // the observed ones that are shown, by projected IDs
 }
 
 type mirroredInstance struct {
@@ -59,7 +60,7 @@ type mirroredMachine struct {
 // newTranslator returns a translator that omits the rows which p's plan lacks.
 func newTranslator(p *projection, recoveryIndex uint64, observe func(*history.Event)) *translator {
 	t := &translator{
-		projection: p, recoveryIndex: recoveryIndex, observe: observe, minReadies: map[region.ServiceID]int{},
+		projection: p, recoveryIndex: recoveryIndex, observe: observe, minReadies: map[region.ServiceID]int{}, edges: map[[2]region.ServiceID]bool{},
 		hosts:    replacementHosts{map[region.InstanceID]region.MachineID{}, map[region.MachineID][]region.InstanceID{}},
 		machines: make([]mirroredMachine, len(p.plan.Machines)),
 		budgets:  column.Map(p.plan.Domains, func(domain plan.Domain) region.Milliwatts { return domain.Budget }),
@@ -96,6 +97,7 @@ func (t *translator) translateEntry(step recording.Step) {
 	}
 	ids = append(ids, t.updateReplacements(entry)...)
 	t.emitMinReadies(entry)
+	t.emitInferences(entry)
 	t.showPreparations(false)
 	for i, id := range entry.Machines {
 		if t.isMachineKept(region.MachineID(id)) && !t.plan.Machines[id].IsRemoved {
@@ -113,6 +115,10 @@ func (t *translator) translateEntry(step recording.Step) {
 // isInstanceKept is false for an ID of the entry that the projected plan gives to another instance.
 func (t *translator) isInstanceKept(id region.InstanceID) bool {
 	return t.entryPlan.Revision == t.plan.Revision || t.plan.HasSameInstance(t.entryPlan, id)
+}
+
+func (t *translator) isServiceKept(id region.ServiceID) bool {
+	return t.plan.HasService(id, t.entryPlan.Services[id].Name) && t.plan.Services[id].Admission != plan.Removed
 }
 
 func (t *translator) isMachineKept(id region.MachineID) bool {

@@ -51,7 +51,7 @@ func (t *translator) updateReplacements(entry *recording.Entry) (ids []region.In
 
 func (t *translator) emitMinReadies(entry *recording.Entry) {
 	for _, changed := range entry.MinReadies {
-		if id := region.ServiceID(changed.Service); t.plan.HasService(id, t.entryPlan.Services[id].Name) && t.plan.Services[id].Admission != plan.Removed {
+		if id := region.ServiceID(changed.Service); t.isServiceKept(id) {
 			t.minReadies[id] = int(changed.Count)
 			t.emitEvent(history.Event{Kind: history.ControlApplied, Detail: history.DetailMinReady, Service: t.serviceIDs[changed.Service], Digest: uint64(changed.Count)})
 		}

@@ -66,7 +66,7 @@ func (s *simulator) applyEntry(batch *ledger.Batch) {
 	s.statistics.Entries++
 	s.statistics.RejectedGrants += len(changes.Rejected)
 	s.acknowledgeBudgets(batch.Controls, index)
-	s.cluster.primary.RecordEdges(changes, s.recordEvent)
+	coordinator.RecordInferences(s.cluster.primary.State(), changes, s.recordEvent)
 	s.publishChanges(changes)
 }
 

@@ -101,7 +101,7 @@ func (c *Checker) checkEvent(event *history.Event) error {
 		c.observePreparation(event)
 	case event.Kind <= history.UnexpectedExit:
 		c.observeEnvironment(event)
-	case event.Kind >= history.DependencyLookup && event.Kind <= history.DomainPowerOn: // only the measures read these
+	case event.Kind >= history.DependencyLookup && event.Kind <= history.DomainPowerOn, event.Kind == history.WindowChanged: // only the measures read these
 	case event.Kind == history.EdgeObserved || event.Kind == history.EdgeDropped:
 		c.observeEdge(event)
 	case c.protocol == nil && event.Kind == history.ControlApplied && event.Detail == history.DetailMinReady:
@@ -150,7 +150,7 @@ func (c *Checker) validateEvent(event *history.Event) error {
 			return err
 		}
 		fallthrough
-	case history.CollapseBegin, history.CollapseEnd:
+	case history.CollapseBegin, history.CollapseEnd, history.WindowChanged:
 		return validateID("service", int(event.Service), len(c.services))
 	case history.DomainPowerOff, history.DomainPowerOn:
 		if event.Domain == region.NoDomain {

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -16,43 +17,47 @@ type blockerKind uint8
 
 // The comments give the type of blockerKey.subject.
 const (
-	noBlocker           blockerKind = iota
-	nextWave                        // none
-	unheard                         // none
-	unheardDependency               // machine: that of the dependency
-	noCaller                        // service
-	preparing                       // service
-	starting                        // service
-	replacing                       // service
-	machineLimits                   // none: those of all machines that are making progress
-	launchBacklogs                  // none: those of all machines
-	machineLimit                    // machine
-	serviceLimit                    // service
-	dependentLimit                  // service
-	dependentLoad                   // service
-	reservation                     // domain
-	budget                          // domain
-	softDependency                  // service: the dependent
-	replacementDue                  // service
-	replaced                        // service
-	darkMachine                     // machine
-	darkDomain                      // domain
-	rebootLoop                      // machine
-	slowPreparation                 // service
-	slowStart                       // service
-	failingProbe                    // service
-	unplacedReplacement             // service
-	strandedPower                   // domain
-	shortage                        // domain
-	failingReplacement              // service
-	crashLoop                       // service
-	heldPort                        // service: that of the removed instance
-	predecessorRuns                 // service
-	downtimeHold                    // service
-	noInstances                     // service
-	cycle                           // service: one of those on the cycle
-	closedGate                      // none: the machines whose lumen gate does not run
-	paused                          // none, as for all below
+	noBlocker            blockerKind = iota
+	nextWave                         // none
+	unheard                          // none
+	unheardDependency                // machine: that of the dependency
+	noCaller                         // service
+	preparing                        // service
+	starting                         // service
+	replacing                        // service
+	machineLimits                    // none: those of all machines that are making progress
+	launchBacklogs                   // none: those of all machines
+	machineLimit                     // machine
+	serviceLimit                     // service
+	dependentLimit                   // service
+	dependentLoad                    // service
+	window                           // service: that of the window
+	reservation                      // domain
+	budget                           // domain
+	softDependency                   // service: the dependent
+	replacementDue                   // service
+	undeclaredDependency             // service: the dependency
+	collapse                         // service: that of the window
+	replaced                         // service
+	darkMachine                      // machine
+	darkDomain                       // domain
+	rebootLoop                       // machine
+	slowPreparation                  // service
+	slowStart                        // service
+	failingProbe                     // service
+	unplacedReplacement              // service
+	strandedPower                    // domain
+	shortage                         // domain
+	failingReplacement               // service
+	crashLoop                        // service
+	heldPort                         // service: that of the removed instance
+	predecessorRuns                  // service
+	downtimeHold                     // service
+	noInstances                      // service
+	cycle                            // service: one of those on the cycle
+	suspectedCycle                   // service: the first on the cycle
+	closedGate                       // none: the machines whose lumen gate does not run
+	paused                           // none, as for all below
 	stopOrder
 	handedOver
 	blockerKindCount
@@ -94,6 +99,9 @@ func (o blockerKey) isAboutReplacement() bool {
 	return o.kind == replacing || o.kind == replacementDue || o.kind == unplacedReplacement || o.kind == failingReplacement
 }
 
+// isInferred reports whether the blocker rests on evidence that gives no time for its end.
+func (o blockerKey) isInferred() bool { return o.kind == undeclaredDependency || o.kind == collapse }
+
 // isOrder reports whether an operator has chosen the blocker.
 func (o blockerKey) isOrder() bool { return o.kind >= paused }
 
@@ -106,7 +114,7 @@ func (o blockerKey) isBreakage() bool {
 // dependencies and the free capacity.
 func (d *Diagnosis) findOwnBlocker(id region.InstanceID) blockerKey {
 	placement, record := &d.plan.Instances[id], d.state.GetInstance(id)
-	service := uint32(placement.Service)
+	service, inferred := uint32(placement.Service), &d.services[placement.Service].inferred
 	switch {
 	case record.IsHeldAfterDowntime():
 		return blockerKey{downtimeHold, !d.state.IsStandby(), service}
@@ -126,15 +134,15 @@ func (d *Diagnosis) findOwnBlocker(id region.InstanceID) blockerKey {
 	case record.Failures > 0 && d.state.CheckRecord(id) == ledger.ReasonMaxAttempts:
 		return blockerKey{crashLoop, true, service}
 	case record.IsFailing():
-		return blockerKey{crashLoop, d.getAge(id) >= d.plan.GetService(id).StartEstimate.Seconds()+stallSeconds, service}
+		return inferred.explainTrouble(blockerKey{crashLoop, d.getAge(id) >= d.plan.GetService(id).StartEstimate.Seconds()+stallSeconds, service})
 	case d.state.IsPreparing(id):
 		return d.findPreparationBlocker(id)
 	case d.isSlow(id):
-		return blockerKey{slowStart, true, service}
+		return inferred.explainTrouble(blockerKey{slowStart, true, service})
 	case record.Phase == region.PhaseStarting:
-		return blockerKey{starting, false, service}
+		return inferred.explainStart(blockerKey{starting, false, service})
 	case record.Phase.IsOpen():
-		return blockerKey{failingProbe, d.getAge(id) >= stallSeconds, service}
+		return cmp.Or(inferred.ownCollapse, blockerKey{failingProbe, d.getAge(id) >= stallSeconds, service})
 	case d.services[service].mustNotRunTwice && d.state.CheckStart(id).Reason == ledger.ReasonReplaced:
 		return d.findReplacedBlocker(id)
 	default:
@@ -168,6 +176,9 @@ func (d *Diagnosis) findCapacityBlocker(id region.InstanceID) blockerKey {
 		if domain, isTight := d.findTightDomain(placement.Machine, func(found scheduler.DomainAdmission) bool { return found.IsFull }); isTight {
 			return blockerKey{shortage, true, uint32(domain)}
 		}
+	}
+	if found := d.services[placement.Service].inferred.findHold(placement.Service); found.kind != noBlocker {
+		return found
 	}
 	rejection := d.checkStart(id)
 	if found := d.services[placement.Service].unheardDependency; found.kind != noBlocker && rejection.Reason != ledger.ReasonMachine {

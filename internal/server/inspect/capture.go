@@ -29,6 +29,9 @@ type Capture struct {
 	losses     scheduler.Losses
 	backlogs   *bitset.BitSet // by machine
 
+	observedWaits []scheduler.ObservedWait
+	windows       []scheduler.WindowStatus
+
 	ignoresRecords bool // as in forecast.Input
 }
 
@@ -46,6 +49,7 @@ func (c *Capture) Fill(now clock.Instant, ledgerTime time.Duration, state *ledge
 	c.ledger, c.admission = state.Clone(c.buffer), planner.CaptureAdmission()
 	c.ledgerTime, c.losses, c.backlogs = ledgerTime, planner.CaptureLosses(now), planner.CaptureLaunchBacklogs()
 	c.ignoresRecords = !planner.AreRecordsTrusted()
+	c.observedWaits, c.windows = planner.CaptureObservedWaits(), planner.CaptureWindows()
 	instances := append(c.instances[:0], tracker.instances...)
 	c.times = tracker.times
 	c.instances, c.machines = instances, slices.Clone(c.machines)

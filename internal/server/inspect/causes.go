@@ -20,44 +20,48 @@ type causeRule struct {
 }
 
 var causeRules = [blockerKindCount]causeRule{
-	nextWave:            {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
-	unheard:             {client.CauseUnheard, target.Region, (*Diagnosis).describeUnheard},
-	unheardDependency:   {client.CauseUnheard, target.Machine, (*Diagnosis).describeUnheardDependency},
-	noCaller:            {client.CauseNoCaller, target.Service, (*Diagnosis).describeMissingCaller},
-	preparing:           {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
-	starting:            {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
-	machineLimits:       {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
-	launchBacklogs:      {client.CauseStartLimit, target.Region, describeAs("starts queue for machines whose agents lack CPU time, and launch slowly")},
-	machineLimit:        {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
-	serviceLimit:        {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
-	dependentLimit:      {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
-	dependentLoad:       {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
-	reservation:         {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
-	budget:              {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
-	softDependency:      {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
-	replacing:           {client.CauseReplacement, target.Service, (*Diagnosis).describeReplacing},
-	replacementDue:      {client.CauseReplacementDue, target.Service, (*Diagnosis).describeDueReplacement},
-	replaced:            {client.CauseReplaced, target.Service, (*Diagnosis).describeReplaced},
-	unplacedReplacement: {client.CauseReplacementUnplaced, target.Service, (*Diagnosis).describeUnplacedReplacement},
-	failingReplacement:  {client.CauseReplacementFailing, target.Service, (*Diagnosis).describeFailingReplacement},
-	darkMachine:         {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
-	darkDomain:          {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
-	rebootLoop:          {client.CauseRebootLoop, target.Machine, (*Diagnosis).describeRebootLoop},
-	slowPreparation:     {client.CauseSlowPreparation, target.Service, (*Diagnosis).describeSlowPreparation},
-	slowStart:           {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
-	failingProbe:        {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
-	strandedPower:       {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
-	shortage:            {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
-	crashLoop:           {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
-	heldPort:            {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
-	predecessorRuns:     {client.CausePredecessor, target.Service, (*Diagnosis).describePredecessor},
-	downtimeHold:        {client.CauseDowntime, target.Service, (*Diagnosis).describeDowntimeHold},
-	noInstances:         {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
-	cycle:               {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
-	closedGate:          {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
-	paused:              {client.CausePause, target.Region, (*Diagnosis).describePause},
-	stopOrder:           {client.CauseStopOrder, target.Region, (*Diagnosis).describeStopOrders},
-	handedOver:          {client.CauseStandby, target.Region, (*Diagnosis).describeHandover},
+	nextWave:             {client.CauseReservation, target.Region, (*Diagnosis).describeNextWave},
+	unheard:              {client.CauseUnheard, target.Region, (*Diagnosis).describeUnheard},
+	unheardDependency:    {client.CauseUnheard, target.Machine, (*Diagnosis).describeUnheardDependency},
+	noCaller:             {client.CauseNoCaller, target.Service, (*Diagnosis).describeMissingCaller},
+	preparing:            {client.CausePreparation, target.Service, (*Diagnosis).describePreparing},
+	starting:             {client.CauseStarting, target.Service, (*Diagnosis).describeStarting},
+	machineLimits:        {client.CauseStartLimit, target.Region, describeAs("starts queue for the max_starts of their machines")},
+	launchBacklogs:       {client.CauseStartLimit, target.Region, describeAs("starts queue for machines whose agents lack CPU time, and launch slowly")},
+	machineLimit:         {client.CauseStartLimit, target.Machine, (*Diagnosis).describeLimit},
+	serviceLimit:         {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	dependentLimit:       {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	dependentLoad:        {client.CauseStartLimit, target.Service, (*Diagnosis).describeLimit},
+	window:               {client.CauseWindow, target.Service, (*Diagnosis).describeWindowBlocker},
+	collapse:             {client.CauseCollapse, target.Service, (*Diagnosis).describeWindowBlocker},
+	undeclaredDependency: {client.CauseUndeclaredDependency, target.Service, (*Diagnosis).describeUndeclaredDependency},
+	suspectedCycle:       {client.CauseSuspectedCycle, target.Service, (*Diagnosis).describeSuspectedCycle},
+	reservation:          {client.CauseReservation, target.Domain, (*Diagnosis).describeReservation},
+	budget:               {client.CauseBudget, target.Domain, (*Diagnosis).describeBudget},
+	softDependency:       {client.CauseSoftDependency, target.Service, (*Diagnosis).describeSoftDependency},
+	replacing:            {client.CauseReplacement, target.Service, (*Diagnosis).describeReplacing},
+	replacementDue:       {client.CauseReplacementDue, target.Service, (*Diagnosis).describeDueReplacement},
+	replaced:             {client.CauseReplaced, target.Service, (*Diagnosis).describeReplaced},
+	unplacedReplacement:  {client.CauseReplacementUnplaced, target.Service, (*Diagnosis).describeUnplacedReplacement},
+	failingReplacement:   {client.CauseReplacementFailing, target.Service, (*Diagnosis).describeFailingReplacement},
+	darkMachine:          {client.CauseDarkMachine, target.Machine, (*Diagnosis).describeOutage},
+	darkDomain:           {client.CauseDarkDomain, target.Domain, (*Diagnosis).describeOutage},
+	rebootLoop:           {client.CauseRebootLoop, target.Machine, (*Diagnosis).describeRebootLoop},
+	slowPreparation:      {client.CauseSlowPreparation, target.Service, (*Diagnosis).describeSlowPreparation},
+	slowStart:            {client.CauseSlowStart, target.Service, (*Diagnosis).describeSlowStart},
+	failingProbe:         {client.CauseFailingProbe, target.Service, (*Diagnosis).describeFailingProbe},
+	strandedPower:        {client.CauseStrandedPower, target.Domain, (*Diagnosis).describeStrandedPower},
+	shortage:             {client.CauseBudget, target.Domain, (*Diagnosis).describeShortage},
+	crashLoop:            {client.CauseCrashLoop, target.Service, (*Diagnosis).describeCrashLoop},
+	heldPort:             {client.CauseHeldPort, target.Service, (*Diagnosis).describeHeldPort},
+	predecessorRuns:      {client.CausePredecessor, target.Service, (*Diagnosis).describePredecessor},
+	downtimeHold:         {client.CauseDowntime, target.Service, (*Diagnosis).describeDowntimeHold},
+	noInstances:          {client.CauseNoInstances, target.Service, (*Diagnosis).describeNoInstances},
+	cycle:                {client.CauseCycle, target.Service, (*Diagnosis).describeRefusal},
+	closedGate:           {client.CauseGate, target.Region, (*Diagnosis).describeClosedGate},
+	paused:               {client.CausePause, target.Region, (*Diagnosis).describePause},
+	stopOrder:            {client.CauseStopOrder, target.Region, (*Diagnosis).describeStopOrders},
+	handedOver:           {client.CauseStandby, target.Region, (*Diagnosis).describeHandover},
 }
 
 func (d *Diagnosis) describeBlocker(found *blocker) client.Blocker {
@@ -128,7 +132,16 @@ func (d *Diagnosis) describeLimit(found *blocker, name string) (string, []client
 	if !found.isOverdue {
 		return summary, nil
 	}
-	return summary + d.nameSlowHolder(sum), append(d.listSlowHolderSuggestions(sum), newApplySuggestion("raising the limit", "raise a start limit of "+name))
+	suggestions := d.listSlowHolderSuggestions(sum)
+	// If several starts hold the limit and none finishes, they may be overloading what it protects.
+	if sum.Starting <= 1 {
+		suggestions = append(suggestions, newApplySuggestion("raising the limit", "raise a start limit of "+name))
+	} else if found.kind != machineLimit {
+		lowering := newApplySuggestion("lowering the limit", "lower a start limit of "+name)
+		lowering.Condition = "if these starts cause an overload, " + lowering.Condition
+		suggestions = append(suggestions, lowering)
+	}
+	return summary + d.nameSlowHolder(sum), suggestions
 }
 
 func (d *Diagnosis) nameSlowHolder(sum *tally) string {
@@ -232,6 +245,11 @@ func (d *Diagnosis) describeSlowStart(found *blocker, _ string) (string, []clien
 	service := d.plan.GetService(found.instance)
 	summary := formatText("%s is slow: starting for %s, with start_estimate %v",
 		d.locateInstance(found.instance), formatSeconds(d.getAge(found.instance)), service.StartEstimate)
+	if d.state.GetInstance(found.instance).Phase == region.PhaseIdle {
+		return formatText("the starts of %s were far beyond start_estimate %v with no known cause, so they have yielded their capacity, and Lumen tries a few at a time",
+				service.Name, service.StartEstimate),
+			append([]client.Remedy{{Command: "lumen logs " + service.Name, Condition: "to read what they wait for"}}, d.listDisableSuggestions(ledger.InferenceObservedEdges)...)
+	}
 	if service.StartTogether != manifest.TogetherNone {
 		isMissing := func(id region.InstanceID) bool {
 			return !d.state.ReadySet().IsConfirmed(d.plan.Instances[id].Machine) || d.state.GetInstance(id).Phase == region.PhaseIdle

@@ -128,9 +128,13 @@ func (c *cycleIndex) findBrokenCycle(broken plan.Edge) []plan.Edge {
 }
 
 func (c *cycleIndex) formatCycle(edges []plan.Edge) string {
-	names := column.Map(edges[:min(len(edges), maxPathNames)], func(edge plan.Edge) string { return c.plan.GetServiceName(edge.From) })
-	if len(edges) > maxPathNames {
-		names = append(names, formatText("(%d more)", len(edges)-maxPathNames))
+	return formatPath(column.Map(edges, func(edge plan.Edge) string { return c.plan.GetServiceName(edge.From) }))
+}
+
+// formatPath takes the names on a cycle, which it may overwrite.
+func formatPath(names []string) string {
+	if len(names) > maxPathNames {
+		names = append(names[:maxPathNames], formatText("(%d more)", len(names)-maxPathNames))
 	}
 	return strings.Join(append(names, names[0]), " -> ")
 }

@@ -34,9 +34,12 @@ type Diagnosis struct {
 	services       []serviceWait
 	foundBuffer    []blockerIndex // of diagnoseGroups
 
+	suspectedCycles [][]region.ServiceID
+
 	getPrediction   func() *forecast.Prediction
 	getProgress     func() *client.Progress
 	getCycles       func() client.Cycles
+	getDependencies func() client.Dependencies
 	getDestinations func() []region.MachineID
 	getStopTargets  func() stopTargets
 }
@@ -74,6 +77,8 @@ type serviceWait struct {
 	blocker  blockerIndex
 	instance region.InstanceID
 
+	inferred inferredWait
+
 	gate wait
 	// unheardDependency is the result of findUnheardDependency, unless an edge is closed.
 	unheardDependency blockerKey
@@ -107,11 +112,12 @@ func diagnoseInShards(capture *Capture, shards [][]region.ServiceID) *Diagnosis 
 		blockers: make([]blocker, 1), blockerCounts: make([]blockerCount, 1),
 	}
 	d.getPrediction, d.getProgress = sync.OnceValue(d.predictRecovery), sync.OnceValue(d.summarizeProgress)
-	d.getStopTargets = sync.OnceValue(d.findStopTargets)
+	d.getStopTargets, d.getDependencies = sync.OnceValue(d.findStopTargets), sync.OnceValue(d.listDependencies)
 	d.getDestinations, d.getCycles = sync.OnceValue(d.sortDestinations), sync.OnceValue(d.findCycles)
 	parallel.Run(d.summarizeRegion, d.summarizeMachines, func() {
 		d.cycles, d.services = newCycleIndex(compiled), make([]serviceWait, len(compiled.Services))
 		d.groupNumbers = make([]groupNumber, len(compiled.Instances))
+		d.findInferredWaits()
 	})
 	d.completeMachines()
 	parallel.Run(d.checkInstances, d.internBootingMachines)

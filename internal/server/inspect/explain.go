@@ -44,9 +44,22 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 	case len(causes) > 0:
 		edges, root = d.traceInstance(causes[0].waitingInstance)
 	default:
+		explanation.Notes = append(explanation.Notes, d.listInferenceNotes(subject, nil)...)
 		return explanation, nil
 	}
 	explanation.Chain = column.Map(edges[:min(len(edges), maxChainLength)], d.describeEdge)
+	// The diagnosis follows only declared edges, which have an order. The chain goes on through the others.
+	passed := []blockerKey{root.blockerKey}
+	for root.kind == undeclaredDependency && len(explanation.Chain) < maxChainLength && d.services[root.subject].blocker != 0 {
+		edges, deeper := d.traceService(region.ServiceID(root.subject))
+		if slices.Contains(passed, deeper.blockerKey) {
+			break
+		}
+		link := d.describeBlocker(root).Cause
+		link.Remedies = link.Remedies[1:] // the first leads to this chain
+		explanation.Chain = slices.Concat(explanation.Chain, []client.Cause{link}, column.Map(edges[:min(len(edges), maxChainLength)], d.describeEdge))
+		root, passed = deeper, append(passed, deeper.blockerKey)
+	}
 	described := d.describeBlocker(root).Cause
 	if described.Subject != explanation.Subject || subject.Kind != target.Domain { // else its note has them
 		described.Holders = d.listHolders(root.blockerKey)
@@ -56,10 +69,11 @@ func (d *Diagnosis) Explain(name string) (*client.Explanation, error) {
 		root.subject = uint32(d.cycles.representatives[region.ServiceID(root.subject)])
 	}
 	for _, other := range causes {
-		if other.blockerKey != root.blockerKey && len(explanation.Others) < maxOtherCauses {
+		if other.blockerKey != root.blockerKey && !slices.Contains(passed, other.blockerKey) && len(explanation.Others) < maxOtherCauses {
 			explanation.Others = append(explanation.Others, d.describeBlocker(&other.blocker))
 		}
 	}
+	explanation.Notes = append(explanation.Notes, d.listInferenceNotes(subject, explanation.Chain)...)
 	return explanation, nil
 }
 

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"encoding/json"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +17,13 @@ import (
 	"lumen.example/lumen.git/internal/testsupport"
 )
 
+// wrongManifest stands for the default profile with undeclared edges and capacities.
+const wrongManifest = "wrong-manifest"
+
 func runGenerated(t testing.TB, options workload.Options, visit func(*observedLeader) bool) (simulation.Result, error) {
+	if options.Profile == wrongManifest {
+		options.Profile, options.Errors = "", []string{workload.EdgeErrors, workload.CapacityErrors}
+	}
 	declared, played, err := workload.Generate(options)
 	if err != nil {
 		return simulation.Result{}, err
@@ -26,7 +33,7 @@ func runGenerated(t testing.TB, options workload.Options, visit func(*observedLe
 
 func TestEveryWaitHasOneRootCause(t *testing.T) {
 	testsupport.SkipIfShort(t)
-	for seed, profile := range workload.ListProfiles() {
+	for seed, profile := range append(workload.ListProfiles(), wrongManifest, wrongManifest, wrongManifest) {
 		t.Run(profile, func(t *testing.T) {
 			options := workload.Options{Profile: profile, Machines: 40, Seed: uint64(seed), HardCycles: 1, Faults: 4}
 			if _, err := runGenerated(t, options, func(leader *observedLeader) bool {
@@ -105,7 +112,7 @@ func checkShardsAgree(t *testing.T, whole *Diagnosis) {
 // and at its end, which with lost machines is a stall. Compare -scale 1 and -scale 5 for the growth.
 func BenchmarkSteps(b *testing.B) {
 	moments := []time.Duration{time.Minute, 4 * time.Minute, 15 * time.Minute}
-	for _, profile := range []string{"mixed", workload.LostMachinesProfile} {
+	for _, profile := range []string{"mixed", workload.LostMachinesProfile, wrongManifest} {
 		b.Run(profile, func(b *testing.B) {
 			var last *observedLeader
 			_, err := runGenerated(b, workload.Options{Profile: profile, Seed: 101, Scale: *benchmarkScale}, func(leader *observedLeader) bool {
@@ -139,6 +146,11 @@ func measureSteps(b *testing.B, leader *observedLeader) {
 		{"explain_site", func() { _, _ = d.Explain("domain/site") }},
 		{"search", func() { d.Search("a") }},
 		{"cycles", func() { d.findCycles() }},
+		{"dependencies", func() {
+			dependencies := d.listDependencies()
+			_ = json.NewEncoder(io.Discard).Encode(dependencies)
+			_ = WriteDependencies(io.Discard, &dependencies)
+		}},
 	} {
 		b.Run(formatText("%v_%s/%s", leader.elapsed, d.GetProgress().State, step.name), func(b *testing.B) { inputtest.MeasureCPUTime(b, step.run) })
 	}

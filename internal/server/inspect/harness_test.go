@@ -78,7 +78,7 @@ func runObserved(ctx context.Context, config simulation.Config, visit func(*obse
 
 // situation is a small region and what happens to it. The CSV rows have no header.
 type situation struct {
-	orchestrator, services, boot, durations string
+	orchestrator, services, boot, durations, dependencies, capacities string
 	// controls are applied after controlTime.
 	controls    []ledger.Control
 	controlTime time.Duration
@@ -104,13 +104,16 @@ func (s situation) diagnoseAt(t *testing.T, elapsed time.Duration) (diagnosis *D
 		header += ",prepare_seconds"
 	}
 	inputtest.WriteFile(t, directory, "durations.csv", header+"\n"+s.durations)
+	inputtest.WriteFile(t, directory, "dependencies.csv", "service,dependency,behavior,evidence\n"+s.dependencies)
+	inputtest.WriteFile(t, directory, "capacities.csv", "service,capacity,collapse_ratio,recovery_seconds,probe_fails\n"+s.capacities)
 	declared, err := manifest.Load(inputtest.WriteFile(t, directory, "region.yaml", regiontest.Header+s.orchestrator+fourMachines+"services:"+s.services))
 	if err != nil {
 		t.Fatal(err)
 	}
 	// The fault only keeps the run going.
 	played, err := scenario.Load(inputtest.WriteFile(t, directory, "scenario.yaml",
-		"{version: 1, boot_file: boot.csv, durations_file: durations.csv, faults: [{at: 10h, action: kill_leader}]}"), declared)
+		"{version: 1, boot_file: boot.csv, durations_file: durations.csv, dependencies_file: dependencies.csv, capacities_file: capacities.csv, "+
+			"faults: [{at: 10h, action: kill_leader}]}"), declared)
 	if err != nil {
 		t.Fatal(err)
 	}

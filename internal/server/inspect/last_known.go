@@ -18,6 +18,7 @@ func ReduceToLastKnown(progress client.Progress) *client.Progress {
 	progress.Decisions, progress.DecisionCount = []client.Decision{}, 0
 	progress.Replacements.DueServices, progress.Replacements.DueSeconds, progress.Replacements.UnplacedServices = 0, 0, 0
 	progress.Holds, progress.Instances.Slow = removeSuggestions(progress.Holds), 0
+	progress.Inferences = removeSuggestions(progress.Inferences)
 	progress.Unserved = append([]client.UnservedService{}, column.Map(progress.Unserved, func(service client.UnservedService) client.UnservedService {
 		service.Reason = "unknown without a leader"
 		return service

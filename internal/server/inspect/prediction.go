@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"slices"
 
 	"lumen.example/lumen.git/client"
@@ -16,7 +17,7 @@ func (d *Diagnosis) buildForecastInput() forecast.Input {
 		// A slow start or a late machine may still finish, and the forecast judges when.
 		IsExcluded: func(id region.InstanceID) bool {
 			found := keys[d.getInstanceBlocker(id)]
-			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder()) || found.kind == replaced ||
+			return found.kind >= failingProbe && (found.isOverdue || found.kind == crashLoop || found.isOrder()) || found.kind == replaced || found.isInferred() ||
 				found.isOutage() && d.services[d.plan.Instances[id].Service].replacement != nil
 		},
 		GetReplacements: func(id region.ServiceID) (count int, delaySeconds float64) {
@@ -47,15 +48,20 @@ func (d *Diagnosis) isBootRecent() bool {
 
 // findUnboundedWait returns the blocker that keeps the most services below min_ready for a time that nothing
 // predicts, or nil. Serving does not wait for refused and blocked services.
-func (d *Diagnosis) findUnboundedWait() (largest *blocker) {
+func (d *Diagnosis) findUnboundedWait() *blocker {
+	var largest, inferred *blocker
 	for index := range d.blockers {
 		found := &d.blockers[index]
 		isUnbounded := found.isOverdue && found.kind != cycle || found.kind == crashLoop || found.isOrder() || found.isOutage() && !d.areMachinesBooting
-		if isUnbounded && found.serviceCount > 0 && (largest == nil || found.serviceCount > largest.serviceCount) {
+		switch {
+		case found.serviceCount == 0:
+		case isUnbounded && (largest == nil || found.serviceCount > largest.serviceCount):
 			largest = found
+		case found.isInferred() && (inferred == nil || found.serviceCount > inferred.serviceCount):
+			inferred = found
 		}
 	}
-	return largest
+	return cmp.Or(largest, inferred) // Lumen ends the second by itself
 }
 
 // hasForecast is false if nothing is left to start, or if all that is left waits for an unpredictable time.

@@ -50,6 +50,7 @@ func (d *Diagnosis) summarizeProgress() *client.Progress {
 		progress.Blockers = append([]client.Blocker{}, column.Map(ranked[:min(len(ranked), maxListedRows)], d.describeBlocker)...)
 	}, func() {
 		progress.Unserved, progress.Holds = d.listUnserved(), d.listHolds()
+		progress.Inferences, progress.InferenceCounts = d.listInferences(maxListedRows, func(region.ServiceID) bool { return true }), d.countInferences()
 		d.describeDomains(progress)
 	}, func() {
 		d.describeDecisions(progress)

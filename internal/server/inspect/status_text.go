@@ -11,11 +11,11 @@ import (
 )
 
 // These keep the status of any region on one screen.
-const maxTableRows, maxDecisionRows, maxAlarmRows, maxSuggestionRows = 5, 4, 3, 2
+const maxTableRows, maxDecisionRows, maxAlarmRows, maxInferenceRows, maxSuggestionRows = 5, 4, 3, 3, 2
 
-// countTableRows returns the number of blockers and of domains to print. The decisions take the place of some.
+// countTableRows returns the number of blockers and of domains to print. The decisions and inferences take the place of some.
 func countTableRows(progress *client.Progress) int {
-	return max(3, maxTableRows-len(progress.Decisions))
+	return max(3, maxTableRows-len(progress.Decisions)-len(progress.Inferences))
 }
 
 // WriteStatus prints a status for a terminal.
@@ -74,12 +74,13 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 	text.writeLine("Machines:\t%s", formatMachineCounts(progress.Machines))
 	writePlanStatus(text, progress.Plan)
 	for _, hold := range progress.Holds {
-		if slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), countTableRows(progress))], func(row client.Blocker) bool { return row.Summary == hold.Summary }) {
+		if isShownAsBlocker(progress, hold) {
 			continue
 		}
 		text.writeLine("Hold:\t%s", hold.Summary)
 		text.writeSuggestions("\t", hold.Remedies[:min(len(hold.Remedies), 1)])
 	}
+	writeInferences(text, progress)
 	writeDecisions(text, progress)
 	writeBlockers(text, progress)
 
@@ -88,6 +89,26 @@ func writeProgress(text textWriter, regionName string, progress *client.Progress
 		text.writeLine("%d\t%d of %d\t%d of %d", row.Priority, row.Services.Ready, row.Services.Total, row.Instances.Ready, row.Instances.Total)
 	}
 	writeDomains(text, progress.Domains, countTableRows(progress))
+}
+
+func isShownAsBlocker(progress *client.Progress, cause client.Cause) bool {
+	return slices.ContainsFunc(progress.Blockers[:min(len(progress.Blockers), countTableRows(progress))], func(row client.Blocker) bool { return row.Summary == cause.Summary })
+}
+
+func writeInferences(text textWriter, progress *client.Progress) {
+	if len(progress.Inferences) == 0 {
+		return
+	}
+	text.writeLine("Inferred:\t%s; lumen dependencies lists all, and lumen inference disable ends them", formatInferenceCounts(progress.InferenceCounts))
+	others := slices.DeleteFunc(slices.Clone(progress.Inferences), func(cause client.Cause) bool { return isShownAsBlocker(progress, cause) })
+	for _, cause := range others[:min(len(others), maxInferenceRows)] {
+		text.writeLine("\t%s", cause.Summary)
+	}
+}
+
+func formatInferenceCounts(counts client.InferenceCounts) string {
+	return terminal.FormatQuantity(counts.ObservedEdges, "observed edge") + ", " + terminal.FormatQuantity(counts.SuspectedCycles, "suspected cycle") + ", " +
+		terminal.FormatQuantity(counts.Windows, "window")
 }
 
 func formatHeadline(progress *client.Progress) string {

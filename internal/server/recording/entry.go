@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/lumenpb"
+	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
 // These are the versions of the segments and of the timeline file that this build writes.
@@ -56,6 +58,7 @@ func describeChanges(state *ledger.State, batch *ledger.Batch, changes *ledger.C
 	}
 	b.addReplacements(changes.Replacements)
 	b.addMinReadies(changes.MinReadies)
+	b.addInferences(changes)
 	b.addEvents(changes.Events)
 	return b.Entry
 }
@@ -75,6 +78,7 @@ func describeState(state *ledger.State) *Entry {
 	b.addBudgets()
 	b.addReplacements(state.ListReplacements())
 	b.addMinReadies(state.ListLoweredServices())
+	b.addInferences(&ledger.Changes{ObservedEdges: state.ListObservedEdges(), Windows: state.ListWindows()})
 	events := state.Events()
 	b.addEvents(events[max(0, len(events)-maxCheckpointEventCount):])
 	return b.Entry
@@ -99,6 +103,14 @@ func (b *entryBuilder) addMinReadies(services []region.ServiceID) {
 	for _, id := range services {
 		b.MinReadies = append(b.MinReadies, &lumenpb.RecordedEntry_MinReady{Service: uint32(id), Count: uint32(b.state.GetMinReady(id))})
 	}
+}
+
+func (b *entryBuilder) addInferences(changes *ledger.Changes) {
+	coordinator.RecordInferences(b.state, changes, func(event history.Event) {
+		b.Inferences = append(b.Inferences, &lumenpb.RecordedEntry_Inference{
+			Kind: uint32(event.Kind), Service: uint32(event.Service), Dependency: uint32(event.Digest), Detail: event.Detail,
+		})
+	})
 }
 
 func (b *entryBuilder) addMachine(id region.MachineID) {

@@ -15,6 +15,7 @@ import (
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/diskformat"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/history"
 	"lumen.example/lumen.git/internal/plan"
 )
 
@@ -137,6 +138,9 @@ func checkColumns(entry *Entry, compiled *plan.Plan) error {
 	}
 	for _, changed := range entry.MinReadies {
 		isValid = isValid && int(changed.Service) < len(compiled.Services)
+	}
+	for _, changed := range entry.Inferences {
+		isValid = isValid && history.Kind(changed.Kind).IsInference() && int(max(changed.Service, changed.Dependency)) < len(compiled.Services)
 	}
 	if !isValid {
 		return errors.New("the entry does not fit its plan")

@@ -1,5 +1,6 @@
 const MAX_CAUSE_ROWS = 10;
 const MAX_PATH_ROWS = 500;
+const MAX_INFERENCE_ROWS = 500;
 const MAX_MARKERS = 60;
 
 const PROMISE_BADGES = { held: ['good', 'Held'], partly_shown: ['warning', 'Partly shown'], not_shown: ['neutral', 'Not shown'], violated: ['bad', 'Violated'] };
@@ -71,6 +72,22 @@ function showUnserved({ root_causes: rootCauses, stalls, left_out: leftOut }) {
   showContent('unserved',
     createTable([['Service', (row) => row[0]], ['Effect', (row) => row[1], 'nowrap'], ['Cause', (row) => row[2]]], rows.slice(0, MAX_CAUSE_ROWS)),
     describeOmission(rows, MAX_CAUSE_ROWS));
+}
+
+function showInferences({ suspected_cycles: cycles, windows, observed }) {
+  const describeWindow = (found) => [createBadge(found.drain_count ? 'warning' : 'neutral', 'Window'),
+    `The starts ${found.is_own ? 'of' : 'that need'} ${found.service}, from ${formatDuration(found.begin_seconds)}: ` +
+      `${formatQuantity(found.drain_count, 'drain')}, last limit ${formatCount(found.limit)}, ${found.state}`, found.evidence];
+  const rows = [
+    ...cycles.map((names) => [createBadge('bad', 'Suspected cycle'), [...names, names[0]].join(' → '), 'Its edges are hard or observed, so none can be waived']),
+    ...windows.filter((found) => found.drain_count > 0).map(describeWindow),
+    ...observed.map((edge) => [createBadge('neutral', 'Observed edge'), `${edge.service} needs ${edge.dependency}`, edge.evidence]),
+    ...windows.filter((found) => found.drain_count === 0).map(describeWindow),
+  ];
+  findElement('inference-section').hidden = !rows.length;
+  showContent('inferences',
+    createTable([['Kind', (row) => row[0], 'nowrap'], ['Finding', (row) => row[1]], ['Evidence', (row) => row[2]]], rows.slice(0, MAX_INFERENCE_ROWS)),
+    describeOmission(rows, MAX_INFERENCE_ROWS));
 }
 
 function listMarkers({ actions, incidents }) {
@@ -164,6 +181,6 @@ async function startPage() {
   showContent('region', report.region);
   showContent('kind', describeKind(report));
   findElement('download').addEventListener('click', () => createElement('a', { href: URL.createObjectURL(encoded), download: 'report.json' }).click());
-  for (const showSection of [showSummary, showUnserved, showTimeline, showVerdict, showCriticalPath, showPower, showEstimates]) showSection(report);
+  for (const showSection of [showSummary, showUnserved, showInferences, showTimeline, showVerdict, showCriticalPath, showPower, showEstimates]) showSection(report);
   markLoaded();
 }

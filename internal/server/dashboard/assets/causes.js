@@ -64,3 +64,22 @@ function showDecisions(progress) {
   showContent('decisions', wrapIn('ol.causes', decisions.map(createDecision)),
     button, progress.decision_count > listed.length && wrapIn('span.muted', ` of ${formatCount(progress.decision_count)} in all`));
 }
+
+// Each kind has one command that ends it, so the commands follow the table.
+function showInferences({ inferences = [], inference_counts: counts }) {
+  findElement('inference-section').hidden = inferences.length === 0;
+  if (inferences.length === 0) return;
+  const [rows, button] = limitList('inferences', inferences, 5);
+  const tones = { suspected_cycle: 'bad', collapse: 'warning' };
+  const commands = new Map(inferences.flatMap((cause) => cause.remedies ?? []).filter(({ command }) => /^lumen (dependencies|inference )/.test(command))
+    .map((remedy) => [remedy.command, remedy]));
+  showContent('inference-counts',
+    `${formatQuantity(counts.observed_edges, 'observed edge')}, ${formatQuantity(counts.suspected_cycles, 'suspected cycle')}, ${formatQuantity(counts.windows, 'window')}`);
+  showContent('inferences',
+    createTable([
+      ['Kind', (cause) => createBadge(tones[cause.kind] ?? 'neutral', cause.kind.replaceAll('_', ' ')), 'nowrap'],
+      ['Service', (cause) => createSubjectLink(cause.subject), 'nowrap'],
+      ['Finding and evidence', (cause) => cause.summary],
+    ], rows),
+    button, [...commands.values()].map(createRemedy));
+}

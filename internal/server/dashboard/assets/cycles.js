@@ -66,6 +66,6 @@ function showCycles() {
   const [listed, totalCount] = [cyclePoller.data.cycles ?? [], cyclePoller.data.cycle_count];
   const [cycles, button] = limitList('cycles', listed, 8);
   showContent('cycles',
-    cycles.length ? wrapIn('div.cycle-list', cycles.map(createCycle)) : wrapIn('p.muted', 'The dependencies have no cycle.'),
+    cycles.length ? wrapIn('div.cycle-list', cycles.map(createCycle)) : wrapIn('p.muted', 'The declared dependencies have no cycle.'),
     button, totalCount > listed.length && wrapIn('span.muted', ` of ${formatCount(totalCount)} in all; lumen check lists them.`));
 }

@@ -228,6 +228,7 @@ function showStatus() {
   if (!newest) return;
   showDecisions(newest.progress);
   showBlockers(newest.progress);
+  showInferences(newest.progress);
   showProgress();
   showPower();
 }
