@@ -31,6 +31,11 @@ then keep a later collapse going for 20. Halving the time costs a replay one mor
 
 A `yield` begins at `start_estimate` plus 1 min instead. With 15 s, a start that is merely slow would be interrupted four more times at the moment at which it becomes overdue, and a slow start harms nobody while it runs.
 
+## Excuses without `max_attempts`
+
+At first these had no limit, since they permit nothing that the manifest forbids. The liveness search then showed an instance with 55 excused attempts in an hour, and a count of 1: it never counted as a crash loop,
+so it could not have been replaced or have lost its power to others. The limit of 16 in a boot is a guess that is well above the few attempts that a wait or a drain costs.
+
 ## The switch
 
 An operator turns an inference off because it has done harm. If that ended with the recovery, like `min-ready`, the harm would return in the next one, unattended. So it lasts like a pause.

@@ -127,8 +127,8 @@ func TestExcusesAreBoundedByMaxAttempts(t *testing.T) {
 			l.raiseGeneration()
 			l.restart(l.plan)
 		}
-		if attemptCount != expectedCount {
-			t.Errorf("%s had %d attempts, expected %d", name, attemptCount, expectedCount)
+		if record := l.getRecord(name); attemptCount != expectedCount || record.ExcusedCount > maxUnlimitedExcuses {
+			t.Errorf("%s had %d attempts, expected %d; %d were excused", name, attemptCount, expectedCount, record.ExcusedCount)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -8,7 +9,11 @@ import (
 )
 
 // Invariant: evidence gives a daemon with a max_attempts above 1 at most that many further attempts in one boot, and no other
-// instance any attempt beyond its max_attempts.
+// instance any attempt beyond its max_attempts. Every instance has finitely many excuses in a boot.
+
+// maxUnlimitedExcuses applies without max_attempts. Wrong evidence could otherwise hide a crash loop permanently,
+// which would keep its power, its rank and its machine.
+const maxUnlimitedExcuses = 16
 
 // Excuse lowers the count of failed attempts of an instance or a replacement whose latest grant is Grant. It states the
 // result, and not the difference, so that a repeat has no effect.
@@ -24,19 +29,14 @@ type AppliedExcuse struct {
 }
 
 // CountExcusableAttempts returns how many of the failed attempts in a row of an instance or a replacement an Excuse may remove.
-// Without max_attempts an excuse permits no attempt that the manifest forbids, so it has no limit.
 func (s *State) CountExcusableAttempts(id region.InstanceID) int {
 	instance, service := s.GetInstance(id), s.plan.GetService(id.Original())
-	switch {
-	case instance.Failures == 0 || !s.IsInferenceEnabled(AllInferences) || s.GetPlacement(id).IsRemoved:
+	isForbidden := service.MaxAttempts == 1 || service.MaxAttempts > 1 && service.Type != manifest.TypeDaemon
+	if instance.Failures == 0 || isForbidden || !s.IsInferenceEnabled(AllInferences) || s.GetPlacement(id).IsRemoved {
 		return 0
-	case service.MaxAttempts == 0:
-		return int(instance.Failures)
-	case service.MaxAttempts == 1 || service.Type != manifest.TypeDaemon:
-		return 0
-	default:
-		return min(int(instance.Failures), max(0, min(service.MaxAttempts, math.MaxUint16)-int(instance.ExcusedCount)))
 	}
+	limit := min(cmp.Or(service.MaxAttempts, maxUnlimitedExcuses), math.MaxUint16)
+	return min(int(instance.Failures), max(0, limit-int(instance.ExcusedCount)))
 }
 
 func (s *State) applyExcuse(excuse Excuse) {
@@ -46,7 +46,7 @@ func (s *State) applyExcuse(excuse Excuse) {
 		return
 	}
 	instance.Failures -= uint16(count)
-	instance.ExcusedCount = uint16(min(int(instance.ExcusedCount)+count, math.MaxUint16))
+	instance.ExcusedCount += uint16(count)
 	s.setInstance(excuse.Instance, instance)
 	s.changes.Excuses = append(s.changes.Excuses, AppliedExcuse{excuse.Grant, count})
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 const (
 	firstOverloadSpareTime = 15 * time.Second
 	firstYieldMargin       = time.Minute
+	maxUnlimitedExcuses    = 16
 
 	observedEdgesBit, windowsBit = 1, 2
 )
@@ -90,13 +92,13 @@ func (c *Checker) checkExcuse(event *history.Event) {
 	}
 	counts.excuseIndex = event.LedgerIndex
 	counts.excusedCount += int(min(event.Digest, math.MaxUint16))
+	limit := cmp.Or(service.MaxAttempts, maxUnlimitedExcuses)
 	switch {
 	case c.protocol.controls.inference.disabledBits == observedEdgesBit|windowsBit:
 		c.reportViolation(ruleExcuse, "an attempt of %s is excused, although an operator has disabled all inference", name)
-	case service.MaxAttempts == 0:
-	case service.MaxAttempts == 1 || service.Type != manifest.TypeDaemon:
+	case service.MaxAttempts == 1 || service.MaxAttempts > 1 && service.Type != manifest.TypeDaemon:
 		c.reportViolation(ruleExcuse, "an attempt of %s is excused, although it is no daemon with a max_attempts above 1", name)
-	case counts.excusedCount > service.MaxAttempts:
-		c.reportViolation(ruleExcuse, "%d attempts of %s are excused in one boot, above max_attempts %d", counts.excusedCount, name, service.MaxAttempts)
+	case counts.excusedCount > limit:
+		c.reportViolation(ruleExcuse, "%d attempts of %s are excused in one boot, above its limit of %d", counts.excusedCount, name, limit)
 	}
 }

@@ -36,7 +36,8 @@ func TestExcuse(t *testing.T) {
 			7 control app/0 excuse digest=1 generation=2 node=1 index=6`, ""},
 		{"with max_attempts 1", "3 control single/0 excuse digest=1 node=1 index=3", "excuse"},
 		{"of a oneshot", "3 control migrate/0 excuse digest=1 node=1 index=3", "excuse"},
-		{"without max_attempts", "3 control unlimited/0 excuse digest=9 node=1 index=3", ""},
+		{"without max_attempts", "3 control unlimited/0 excuse digest=16 node=1 index=3", ""},
+		{"beyond the limit without max_attempts", "3 control unlimited/0 excuse digest=17 node=1 index=3", "excuse"},
 		{"while disabled", "2 control disable_inference digest=3 node=1 index=2; " + twoExcused, "excuse"},
 	})
 }
