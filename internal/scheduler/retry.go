@@ -39,22 +39,22 @@ func (r *retries) getGenerationDeadline() clock.Instant {
 	return r.nextGenerationTime
 }
 
-// computeBackoff returns the upper end of the range of drawBackoff.
+// computeBackoff returns the backoff without its jitter.
 func computeBackoff(failureCount uint16) time.Duration {
 	const maxDoublings = 6
 	return min(initialBackoff<<min(failureCount-1, maxDoublings), maxBackoff)
 }
 
-// drawBackoff returns the clock time for which an instance or a replacement waits after its failed attempt: from half of
-// computeBackoff to all of it, so that instances that fail together do not retry together. The members of a group must, and share
+// drawBackoff returns the clock time for which an instance or a replacement waits after its failed attempt: up to half more than
+// computeBackoff, within maxBackoff, so that instances that fail together do not retry together. The members of a group must, and share
 // their draws. The seed is in the ledger, so every node and every simulation draws the same.
 func (s *trackedState) drawBackoff(id region.InstanceID, record ledger.Instance) time.Duration {
 	source := rand.NewPCG(uint64(id), uint64(record.Generation))
 	if service := s.plan.GetServiceID(id); s.plan.Services[service].StartTogether != manifest.TogetherNone {
 		source.Seed(uint64(service), uint64(record.Failures))
 	}
-	limit := computeBackoff(record.Failures)
-	return s.speed.ToClock(limit - time.Duration(source.Uint64()%uint64(limit/2)))
+	shortest := min(computeBackoff(record.Failures), maxBackoff*2/3)
+	return s.speed.ToClock(shortest + time.Duration(source.Uint64()%uint64(shortest/2)))
 }
 
 // sortByFailures returns instances with the fewest failed attempts first. The retries of a quorum so reach

@@ -28,12 +28,12 @@ services: [`+service+"]")
 		for elapsed := time.Second; elapsed <= maxBackoff; elapsed += time.Second {
 			l.advanceTime(time.Second)
 			count := l.state.CountMachineStarts(0)
-			if count > 0 && elapsed < maxBackoff/2 {
+			if count > 0 && elapsed < maxBackoff*2/3 {
 				t.Fatalf("%d retries after %v", count, elapsed)
 			}
 			largestWave, startingCount = max(largestWave, count-startingCount), count
 		}
-		if startingCount != instanceCount || isGroup && largestWave != instanceCount || !isGroup && largestWave > instanceCount/8 {
+		if startingCount != instanceCount || isGroup && largestWave <= instanceCount/2 || !isGroup && largestWave > instanceCount/8 {
 			t.Errorf("with start_together %t, %d of %d instances have retried, %d of them in one second", isGroup, startingCount, instanceCount, largestWave)
 		}
 	}

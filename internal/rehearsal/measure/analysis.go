@@ -15,8 +15,8 @@ import (
 const (
 	never = scenario.Never
 
-	initialBackoff = time.Second / 2 // these are the lower ends of the jitter
-	maximumBackoff = time.Minute / 2
+	initialBackoff = time.Second // these are the lower ends of the jitter
+	maximumBackoff = 40 * time.Second
 	// failedAttemptCount failed attempts in a row make an instance count toward a failed service.
 	failedAttemptCount = 3
 )

@@ -70,8 +70,8 @@ func TestUndeclaredDependencyBehaviors(t *testing.T) {
 		"without evidence": {rows: "app,db,wait,none", starts: []float64{0}, ready: []float64{62}},
 		"none":             {rows: "app,db,none,lookup", starts: []float64{0}, ready: []float64{20}, lookupCount: 1},
 		"declared":         {app: "depends_on: [db]", rows: "app,db,hang,", starts: []float64{42}, ready: []float64{62}},
-		// The backoffs are 1, 2, 4 and 8 s, less 2.6 s of jitter. The fourth attempt fails although db is ready during it.
-		"exit": {rows: "app,db,exit,", starts: []float64{0, 11, 23, 37, 55}, ready: []float64{72}, exits: []float64{10, 21, 33, 47}, lookupCount: 5},
+		// The backoffs are 1, 2, 4 and 8 s, and 4 s of jitter. The fourth attempt fails although db is ready during it.
+		"exit": {rows: "app,db,exit,", starts: []float64{0, 11, 23, 37, 55}, ready: []float64{79}, exits: []float64{10, 21, 33, 47}, lookupCount: 5},
 		"hang": {app: "start_timeout: 58s", rows: "app,db,hang,", starts: []float64{0, 59}, ready: []float64{79}, exits: []float64{58}, lookupCount: 13},
 		// app has done 8 s of work when db exits, and does 12 s more after 50 + 42 s.
 		"wait again": {rows: "app,db,wait,", faults: "{at: 50s, action: kill_instance, service: db}", starts: []float64{0}, ready: []float64{104}, lookupCount: 17},
