@@ -44,3 +44,20 @@ which the budget permits every 7 s for one service.
 
 A lookup of a ready service has one more comparison: `BenchmarkLookup` takes 44,883 instructions instead of 44,749 (callgrind), and the round trips over HTTP and DNS allocate as often as before.
 A declared lookup of an unready service is free only if every start on the machine declares it, because nothing tells the clients apart before the search.
+
+## Real programs
+
+Real: `tests/regression/field/40-undeclared-dependency-through-dns.py`, three runs, on that host with a load average of about 100. `redis-cli` resolves an undeclared Redis through glibc. With a failover the leader is killed before
+Redis is launched; the cycle's `start_estimate` is then 15 s instead of 1 s.
+
+| seconds from the first launch until all are ready | port 53 redirected | behind Unbound | `b72c9077`, redirected, one run |
+| --- | --- | --- | --- |
+| A cycle with a declared soft edge (a bystander takes 10 s) | 10, 10, 10 | 10, 10, 10 | 1 of 4 instances ready after 180 s |
+| The same with a failover | 18, 18, 18 | 16, 17, 17 | |
+| The client exits and has 2 attempts (Redis waits for 30 s) | 31, 31, 31 | 31, 31, 32 | 3 of 5 ready after 180 s |
+| The same with a failover | 31, 31, 31 | 31, 32, 32 | |
+
+Each run stored only the true edge. Behind Unbound the first runs also stored [one of the bystander](bugs/field-40-bystander-behind-a-forwarder.md). There, without a failover, the cycle's two clients are each launched twice.
+
+Under systemd 252 in QEMU, one run with a gated unit that asked over HTTP, an external one that asked over DNS, and a gated bystander stored the two true edges. No real pod was tried.
+Agents, relays and ledger nodes of `b72c9077` beside new ones reached a ready region in 4 mixtures, without an error or a suspension.

@@ -52,15 +52,12 @@ chrt --rr --pid 1 $$
 exec 3<>/run/saturate 4<>/run/silent
 echo "the load begins"
 printf '\n%.0s' {1..50} >&3
-policies= longest_delay=0
+policies=
 for index in {1..185}; do
-  due_time=$((${EPOCHREALTIME/./} + 1000000))
   read -r -t 1 -u 4 || read -r -a fields <"/proc/$agent_pid/stat"
-  policies+=${fields[40]} delay=$((${EPOCHREALTIME/./} - due_time))
-  ((delay < longest_delay)) || longest_delay=$delay
+  policies+=${fields[40]}
 done
 echo "the agent's policy in each second, where 2 is SCHED_RR: $policies"
-echo "this real-time shell was up to $((longest_delay / 1000)) ms late; seconds mean that the whole machine stalled"
 for resource in cpu memory io; do read -r line </proc/pressure/$resource && echo "$resource: $line"; done
 while read -r name count; do [[ $name != oom_kill && $name != pgmajfault ]] || echo "$name $count"; done </proc/vmstat
 [[ -e /proc/$agent_pid ]]

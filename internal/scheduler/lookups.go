@@ -21,6 +21,7 @@ type suspicion struct {
 	openCount, failedCount int
 	isIdentified           bool
 	isRepeated             bool
+	isOutranked            bool // it has had a better suspect since its last start, whose lookups may be gone by now
 	holdsService           bool
 	isConfirmed            bool // it lasts until the ledger has its edge
 	evidence               ledger.EdgeEvidence
@@ -72,7 +73,7 @@ func (s *Scheduler) addLookup(now clock.Instant, lookup region.Lookup) {
 	if index < 0 {
 		index, start.lookups = len(start.lookups), append(start.lookups, askedService{service: lookup.Service, firstTime: now, suspicion: s.suspectPair(pair)})
 		if added := start.lookups[index].suspicion; added != nil {
-			added.starts = append(added.starts, lookup.Grant)
+			added.starts, added.isOutranked = append(added.starts, lookup.Grant), false
 			added.openCount += int(countChange(false, !hasFailed))
 			added.failedCount += int(countChange(false, hasFailed))
 		}
@@ -202,6 +203,7 @@ func (s *Scheduler) judgeSuspicions(now clock.Instant, batch *ledger.Batch, id r
 			return edge.Evidence == ledger.EvidenceLateStart && s.isMissing(edge.Dependency)
 		})
 	for _, suspected := range suspicions {
+		suspected.isOutranked = suspected.isOutranked || !suspected.isIdentified && s.hasBetterSuspect(suspected)
 		isAttributable, hasFailed := s.isAttributable(suspected), 2*suspected.failedCount >= len(suspected.starts)
 		isConclusive := hasFailed || s.hasLateStart(now, suspected)
 		switch {
@@ -210,7 +212,7 @@ func (s *Scheduler) judgeSuspicions(now clock.Instant, batch *ledger.Batch, id r
 			if suspected.isConfirmed = true; hasFailed {
 				suspected.evidence = ledger.EvidenceFailedStart
 			}
-		case suspected.openCount == 0 || isConclusive && (isAttributable || s.hasBetterSuspect(suspected)):
+		case suspected.openCount == 0 || isConclusive && (isAttributable || suspected.isOutranked):
 			s.removeSuspicion(suspected.ServicePair)
 		}
 		if holdsService := suspected.isConfirmed || isAttributable && !s.hasSoftEdge(suspected.ServicePair); holdsService != suspected.holdsService {
@@ -251,7 +253,7 @@ func (s *Scheduler) hasLateStart(now clock.Instant, suspected *suspicion) bool {
 
 // isAttributable intersects lookups without a sender across machines. They are the service's own if they accompany most of its starts.
 func (s *Scheduler) isAttributable(suspected *suspicion) bool {
-	return suspected.isIdentified || 4*suspected.openCount >= 3*int(s.services[suspected.Service].startingCount) && !s.hasBetterSuspect(suspected)
+	return suspected.isIdentified || 4*suspected.openCount >= 3*int(s.services[suspected.Service].startingCount) && !suspected.isOutranked && !s.hasBetterSuspect(suspected)
 }
 
 // hasBetterSuspect reports whether each machine with the lookup also starts a service that the lookup accompanies on more machines.

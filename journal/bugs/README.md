@@ -414,3 +414,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [Each wave of starts restored the trust in contradicted durations](reading-new-starts-restore-trust-in-records.md)
 - [An ended stop of the region let a second outage end a later stop](reading-ended-region-stop-ends-later-stop.md)
 - [A recovered standby outlasted a later grant that had ended, or was a replacement](reading-standby-outlasts-ended-later-grant.md)
+- [A slow bystander behind a DNS forwarder got an observed edge](field-40-bystander-behind-a-forwarder.md)

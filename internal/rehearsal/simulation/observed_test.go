@@ -242,6 +242,16 @@ func TestLookupsWithoutASenderAreIntersected(t *testing.T) {
 	run.expectRecovery(2)
 }
 
+// bystander becomes ready after app, whose lookups are then gone.
+func TestLateBystanderGetsNoEdgeAfterTheBetterSuspectIsReady(t *testing.T) {
+	config := loadTables(t, twoMachines+`services:
+- {name: db, machines: [m1], start_estimate: 30s}
+- {name: app, machines: [m1, m2], start_estimate: 10s}
+- {name: bystander, machines: [m2], start_estimate: 100s}`, tables{"dependencies": "app,db,wait,", "durations": "bystander,0,150"})
+	config.HidesLookupSenders = true
+	runTraced(t, config).expectObserved("app db")
+}
+
 // The lookups of small are ascribed to app, which has more machines.
 func TestHungStartIsRestartedOnAmbiguousLookups(t *testing.T) {
 	config := loadTables(t, twoMachines+`services:
