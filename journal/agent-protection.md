@@ -73,6 +73,24 @@ Then, without the instances' load, 4 local connections at the default priority p
 
 The pause keeps a flood of lookups from causing that demotion. The state holder has no budget, so it never has the real-time policy.
 
+Real, with `deploy/test/saturate-machine.sh`, up to 4 machines at a time. The host had a load average of 90 to 250, and in three sampled runs gave each emulated CPU mostly 20 to 50% of a core, where the script asks for two idle ones.
+In the flood of 4 connections the agent had 19 to 25% of both CPUs in all 16 runs, instead of 95%, and the other unit's loops 49 to 70%.
+
+| load; debt that demotes | suspensions | failed lookups | slowest lookup, in s | time with the normal policy |
+| --- | --- | --- | --- | --- |
+| Saturation; 1 s | 0, 0 | 0 of 709 and 664 | 0.15, 2.6 | None |
+| Saturation and the flood; 1 s | 1, 0, 0 | 0 of 650, 0 of 598, 1 of 588 | 3.1, 0.9, 5 | Not sampled; none; 3 s, at about the time of the failure |
+| Saturation; 2 s | 1 | 5 of 486 | 5 | Not sampled |
+| Saturation and the flood; 5 s | 0, 0 | 0 of 430 and 461 | 2.1, 2.1 | About 60 s each |
+| Saturation; 5 s (chosen) | 0, 1, 0, 0, 1, 0, 0, 0 | 2 of 582 in the second, and none in the others | 0.3, 5, 0.9, 0.9, 4.1, 1.9, 2.4, 2.7 | 5 s in the last |
+| The same with `vm.compact_unevictable_allowed=0` | 0, 0, 0 | 0 of 478, 494 and 484 | 1.3, 1.1, 0.7 | Not sampled |
+
+The first threshold was too close to the debt at which a flood holds the agent, so a burst of other work demoted it.
+
+So the shipped unit passes 6 of 8 runs instead of 0 of 5. In both failures the agent was real-time throughout, so the budget is not their cause; in the second it stood still for 4 s while the host gave it the usual share.
+In one of three later runs a sampler found a thread of the agent in `migration_entry_wait_on_locked` in two samples a second apart: compaction had taken a locked page. The setting of the last row forbids that. It is not shipped,
+because it affects the whole host and three runs do not show that it removes the failures. Nothing was measured on idle cores or on hardware.
+
 ## The OOM score
 
 A child [shares the agent's memory](launch-cost.md) until its `execve`, and the kernel gives all such processes one OOM score. The first design raised the agent's score while a child existed.
