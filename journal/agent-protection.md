@@ -83,7 +83,7 @@ In the flood of 4 connections the agent had 19 to 25% of both CPUs in all 16 run
 | Saturation; 2 s | 1 | 5 of 486 | 5 | Not sampled |
 | Saturation and the flood; 5 s | 0, 0 | 0 of 430 and 461 | 2.1, 2.1 | About 60 s each |
 | Saturation; 5 s (chosen) | 0, 1, 0, 0, 1, 0, 0, 0 | 2 of 582 in the second, and none in the others | 0.3, 5, 0.9, 0.9, 4.1, 1.9, 2.4, 2.7 | 5 s in the last |
-| The same with `vm.compact_unevictable_allowed=0` | 0, 0, 0 | 0 of 478, 494 and 484 | 1.3, 1.1, 0.7 | Not sampled |
+| The same with `vm.compact_unevictable_allowed=0`, and no flood before it | 0, 0, 0 | 0 of 478, 494 and 484 | 1.3, 1.1, 0.7 | 27 s in the first |
 
 The first threshold was too close to the debt at which a flood holds the agent, so a burst of other work demoted it.
 
