@@ -15,6 +15,8 @@ import (
 const (
 	rankingInterval     = 15 * time.Second
 	quietIntervalFactor = 8
+	// graphDelay is the time per service between two rankings for changed edges, which keeps them at about 1% of a core.
+	graphDelay = 200 * time.Microsecond
 
 	// Starts are long once longFactor times their duration exceeds the bottleneck's drain time.
 	longFactor = 1.5
@@ -105,8 +107,10 @@ func (r *adaptiveRanker) getDeadline() clock.Instant {
 // getRankingTime renews the forecast sooner while machines return, and later while little starts.
 func (r *adaptiveRanker) getRankingTime() clock.Instant {
 	interval := r.scheduler.speed.ToClock(rankingInterval)
-	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() || r.scheduler.observed.isGraphOutdated {
+	if change := r.scheduler.idleCount - r.lastIdleCount; change > r.lastIdleCount || r.areRolloutsOutdated() {
 		interval = 0
+	} else if r.scheduler.observed.isGraphOutdated {
+		interval = min(interval, graphDelay*time.Duration(len(r.services)))
 	} else if max(change, -change) < len(r.services)/10 && !r.hasWithheld {
 		interval *= quietIntervalFactor
 	}
