@@ -16,6 +16,7 @@ const maxComparedMachines = 16
 // suspicion collects the lookups of one service for one dependency, until they become an observed edge or prove harmless.
 type suspicion struct {
 	ledger.ServicePair
+	firstTime              clock.Instant
 	starts                 []region.Grant // that have asked, in that order
 	firstOpenIndex         int            // no earlier one is still starting
 	openCount, failedCount int
@@ -71,7 +72,7 @@ func (s *Scheduler) addLookup(now clock.Instant, lookup region.Lookup) {
 	}
 	index := start.findLookup(lookup.Service)
 	if index < 0 {
-		index, start.lookups = len(start.lookups), append(start.lookups, askedService{service: lookup.Service, firstTime: now, suspicion: s.suspectPair(pair)})
+		index, start.lookups = len(start.lookups), append(start.lookups, askedService{service: lookup.Service, firstTime: now, suspicion: s.suspectPair(now, pair)})
 		if added := start.lookups[index].suspicion; added != nil {
 			added.starts, added.isOutranked = append(added.starts, lookup.Grant), false
 			added.openCount += int(countChange(false, !hasFailed))
@@ -82,13 +83,20 @@ func (s *Scheduler) addLookup(now clock.Instant, lookup region.Lookup) {
 	start.lookups[index].isRepeated = lookup.IsRepeated
 	if suspected := start.lookups[index].suspicion; suspected != nil {
 		suspected.isIdentified, suspected.isRepeated = suspected.isIdentified || lookup.IsIdentified, suspected.isRepeated || lookup.IsRepeated
-		if lookup.IsIdentified && !suspected.holdsService && !s.hasSoftEdge(pair) {
-			suspected.holdsService, o.isGraphOutdated = true, true
-			s.refreshWait(pair.Service)
-		}
+		s.holdAtOnce(now, suspected)
 	}
 	o.requestReview(now)
 }
+
+// holdAtOnce does not wait for a review, since the next pass could grant all other instances.
+func (s *Scheduler) holdAtOnce(now clock.Instant, suspected *suspicion) {
+	if suspected.isIdentified && !suspected.holdsService && s.mayHoldService(now, suspected) {
+		suspected.holdsService, s.observed.isGraphOutdated = true, true
+		s.refreshWait(suspected.Service)
+	}
+}
+
+func (c *suspicion) hasMostlyFailed() bool { return 2*c.failedCount >= len(c.starts) }
 
 func (a *askingStart) findLookup(service region.ServiceID) int {
 	if a == nil {
@@ -98,13 +106,13 @@ func (a *askingStart) findLookup(service region.ServiceID) int {
 }
 
 // suspectPair returns nil if the present outage of the dependency has already decided the pair.
-func (s *Scheduler) suspectPair(pair ledger.ServicePair) *suspicion {
+func (s *Scheduler) suspectPair(now clock.Instant, pair ledger.ServicePair) *suspicion {
 	if edge, exists := s.state.FindObservedEdge(pair); exists && s.isOfPresentRecovery(edge) || s.observed.isRefuted[pair] {
 		return nil
 	}
 	suspected := s.findSuspicion(pair)
 	if service := &s.observed.services[pair.Service]; suspected == nil {
-		suspected = &suspicion{ServicePair: pair}
+		suspected = &suspicion{ServicePair: pair, firstTime: now}
 		service.suspicions = append(service.suspicions, suspected)
 		s.observed.suspecting.Set(uint(pair.Service))
 	}
@@ -126,6 +134,11 @@ func (s *Scheduler) removeSuspicion(pair ledger.ServicePair) {
 		s.observed.isGraphOutdated = s.observed.isGraphOutdated || service.suspicions[index].holdsService
 		service.suspicions = slices.Delete(slices.Clone(service.suspicions), index, index+1) // a caller may be iterating
 	}
+}
+
+// mayHoldService ends the wait for a needless lookup early, which would otherwise last a whole start.
+func (s *trackedState) mayHoldService(now clock.Instant, suspected *suspicion) bool {
+	return (suspected.isRepeated || suspected.hasMostlyFailed() || now.Sub(suspected.firstTime) <= s.getAskingTime(suspected.Service)) && !s.hasSoftEdge(suspected.ServicePair)
 }
 
 // hasSoftEdge includes a broken one. The manifest then says that the service asks for the dependency, and starts without it.
@@ -157,7 +170,9 @@ func (s *Scheduler) observeOutcome(now clock.Instant, id region.InstanceID) {
 		if suspected := asked.suspicion; suspected != nil && !start.hasEnded {
 			suspected.openCount--
 			suspected.failedCount += int(countChange(false, hasFailed))
-			if hasSucceeded(record) && suspected == s.findSuspicion(suspected.ServicePair) {
+			if hasFailed {
+				s.holdAtOnce(now, suspected)
+			} else if hasSucceeded(record) && suspected == s.findSuspicion(suspected.ServicePair) {
 				s.concludeSuspicion(now, id, suspected)
 			}
 		}
@@ -185,6 +200,11 @@ func (s *trackedState) getUsualDuration(id region.ServiceID) time.Duration {
 	return s.speed.ToClock(max(s.plan.Services[id].StartEstimate, s.state.GetExpectedDuration(id)))
 }
 
+// getAskingTime returns the time within which a start that lacks a dependency is expected to ask, and then to ask again or fail.
+func (s *trackedState) getAskingTime(id region.ServiceID) time.Duration {
+	return s.getUsualDuration(id) / 4
+}
+
 // isLate needs less time for a process that keeps asking, than for one that may have gone on without an answer.
 func (s *Scheduler) isLate(now clock.Instant, id region.InstanceID, suspected *suspicion) bool {
 	delay := s.GetOverdueDelay(suspected.Service)
@@ -204,7 +224,7 @@ func (s *Scheduler) judgeSuspicions(now clock.Instant, batch *ledger.Batch, id r
 		})
 	for _, suspected := range suspicions {
 		suspected.isOutranked = suspected.isOutranked || !suspected.isIdentified && s.hasBetterSuspect(suspected)
-		isAttributable, hasFailed := s.isAttributable(suspected), 2*suspected.failedCount >= len(suspected.starts)
+		isAttributable, hasFailed := s.isAttributable(suspected), suspected.hasMostlyFailed()
 		isConclusive := hasFailed || s.hasLateStart(now, suspected)
 		switch {
 		case suspected.isConfirmed:
@@ -215,7 +235,7 @@ func (s *Scheduler) judgeSuspicions(now clock.Instant, batch *ledger.Batch, id r
 		case suspected.openCount == 0 || isConclusive && (isAttributable || suspected.isOutranked):
 			s.removeSuspicion(suspected.ServicePair)
 		}
-		if holdsService := suspected.isConfirmed || isAttributable && !s.hasSoftEdge(suspected.ServicePair); holdsService != suspected.holdsService {
+		if holdsService := suspected.isConfirmed || isAttributable && s.mayHoldService(now, suspected); holdsService != suspected.holdsService {
 			suspected.holdsService, s.observed.isGraphOutdated = holdsService, true
 		}
 		if suspected.isConfirmed {

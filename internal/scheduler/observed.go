@@ -183,6 +183,9 @@ func (s *Scheduler) observeSuccess(now clock.Instant, id region.InstanceID, star
 	for _, edge := range s.state.ListObservedDependencies(serviceID) {
 		index := start.findLookup(edge.Dependency)
 		switch {
+		case edge.Evidence == ledger.EvidenceLateStart && s.isOfPresentRecovery(edge) && s.hasStoppedAsking(now, id, edge.Dependency):
+			o.dueDrops[edge.ServicePair] = true // it went on without an answer
+			s.refutePair(edge.ServicePair)
 		case !s.isMissing(edge.Dependency):
 			service.hasResumed = service.hasResumed || s.hasPreceded(id, edge.Dependency)
 		case index >= 0 || s.getStartTime(id) > o.services[edge.Dependency].lossTime:

@@ -5,11 +5,31 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/ledger"
 )
+
+// slowStartFactor times its usual duration is what a start gets whose lookup may have been needless.
+const slowStartFactor = 8
+
+// hasStoppedAsking reports whether a start has asked for dependency only once, although that stayed missing beyond
+// getAskingTime. It either hangs, or does not need it and is merely slow.
+func (s *Scheduler) hasStoppedAsking(now clock.Instant, id region.InstanceID, dependency region.ServiceID) bool {
+	start, target := s.observed.askingStarts[id], &s.observed.services[dependency]
+	index := start.findLookup(dependency)
+	if target.isReady {
+		now = target.readyTime
+	}
+	return index >= 0 && !start.lookups[index].isRepeated && now.Sub(start.lookups[index].firstTime) > s.getAskingTime(s.plan.GetServiceID(id))
+}
+
+// predictUsualDuration is getUsualDuration, or more if the starts that did not wait take longer.
+func (s *Scheduler) predictUsualDuration(id region.ServiceID) time.Duration {
+	return max(s.getUsualDuration(id), s.speed.ToClock(s.predictDuration(id, 0)))
+}
 
 // hasPreceded reports whether the latest start of an instance or a replacement began during the last outage of dependency, or asked for it during one.
 func (s *Scheduler) hasPreceded(id region.InstanceID, dependency region.ServiceID) bool {
@@ -41,6 +61,7 @@ func (s *Scheduler) resumeService(now clock.Instant, edge ledger.ObservedEdge) {
 	id := edge.Service
 	service, tracked := &s.observed.services[id], &s.services[id]
 	service.isResuming, service.hasResumed = true, false
+	s.discardUnfinishedSamples(id)
 	if len(s.listMissingDependencies(id)) > 0 {
 		// It may not need the others, which only a start can show.
 		if tracked.startingCount == 0 && s.isOfPresentRecovery(edge) {
@@ -52,7 +73,6 @@ func (s *Scheduler) resumeService(now clock.Instant, edge ledger.ObservedEdge) {
 	if tracked.startingCount == 0 {
 		return
 	}
-	s.discardUnfinishedSamples(id)
 	for _, instance := range s.plan.Services[id].Instances {
 		if s.instances[instance].hasOverdueTimer && s.hasPreceded(instance, edge.Dependency) {
 			s.renewOverdueTimer(now, instance)
@@ -102,11 +122,13 @@ func (s *Scheduler) getRestartTime(now clock.Instant, id region.InstanceID, isAw
 	delay := 2 * s.GetOverdueDelay(service) // for a likely straggler, or a start that may still be waiting
 	lacked, hasEdge := s.findLackedDependency(id)
 	switch start := o.askingStarts[id]; {
+	case hasEdge && s.hasStoppedAsking(now, id, lacked):
+		delay = slowStartFactor * s.predictUsualDuration(service)
 	case hasEdge && (isAwaiting || o.services[service].hasResumed):
 	case hasEdge && s.isUrgentRestart(id, lacked):
 		delay = 0
 	case hasEdge:
-		delay = s.getUsualDuration(service) * 3 / 2 // a start that has waited properly needs at most its whole duration
+		delay = s.predictUsualDuration(service) * 3 / 2 // a start that has waited properly needs at most its whole duration
 	case start == nil || !s.getCondition(now, id).isOverdue:
 		return clock.Never, 0, false
 	default: // its lookups were ascribed to another service, or to another cause
@@ -126,7 +148,7 @@ func (s *Scheduler) isUrgentRestart(id region.InstanceID, dependency region.Serv
 	o, service := &s.observed, s.plan.GetServiceID(id)
 	start := o.askingStarts[id]
 	index := start.findLookup(dependency)
-	if index < 0 || !start.lookups[index].isRepeated || start.lookups[index].firstTime.Sub(s.getStartTime(id)) > s.getUsualDuration(service)/4 {
+	if index < 0 || !start.lookups[index].isRepeated || start.lookups[index].firstTime.Sub(s.getStartTime(id)) > s.getAskingTime(service) {
 		return false
 	}
 	if o.priorities == nil {

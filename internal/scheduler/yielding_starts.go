@@ -94,7 +94,9 @@ func (s *Scheduler) yieldStarts(now clock.Instant, batch *ledger.Batch, id regio
 	var victims []region.InstanceID
 	if missing := s.listMissingDependencies(id); len(missing) > 0 {
 		victims = s.selectYieldingStarts(now, id, func(instance region.InstanceID) bool {
-			return slices.ContainsFunc(missing, func(dependency region.ServiceID) bool { return s.hasPreceded(instance, dependency) })
+			return slices.ContainsFunc(missing, func(dependency region.ServiceID) bool {
+				return s.hasPreceded(instance, dependency) && (!s.hasStoppedAsking(now, instance, dependency) || s.isRegionIdle() && s.isLongOverdue(now, instance))
+			})
 		})
 		s.PreemptStarts(now, batch, ledger.PreemptionYield, victims, fmt.Sprintf("they wait for %s, and other starts for their capacity", s.plan.Services[missing[0]].Name))
 	} else if tracked.overdueCount > 0 && s.isRegionIdle() {

@@ -71,11 +71,24 @@ func TestNeedlessLookupLeavesNoEdge(t *testing.T) {
 	}
 }
 
+// db becomes ready during the slow start, and web waits for its machine meanwhile.
+func TestSlowStartWithANeedlessLookupIsNotPreempted(t *testing.T) {
+	run := runTraced(t, loadTables(t, `
+domains: [{name: site, budget_watts: 1000}]
+machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: 2}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+- {name: db, machines: [m2], start_estimate: 200s}
+- {name: app, machines: [m1, m1], start_estimate: 30s, priority: 0}
+- {name: web, machines: [m1], priority: 4}`, tables{"dependencies": "app,db,none,", "durations": "app,0,280;app,1,280"}))
+	run.expectObserved()
+	run.expectRecovery(0)
+}
+
 func TestLookupHoldsTheOtherInstancesUntilItIsDecided(t *testing.T) {
-	body := twoMachines + "services:\n- {name: db, machines: [m2], start_estimate: 100s}\n- {name: app, machines: [m2, m2, m1], start_estimate: 20s}"
-	for behavior, cause := range map[string]string{"wait": "ready db/0", "none": "ready app/0"} {
+	body := twoMachines + "services:\n- {name: db, machines: [m2], start_estimate: 100s}\n- {name: app, machines: [m2, m2, m1], start_estimate: 80s}"
+	for behavior, expected := range map[string]float64{"wait": 100, "none": 80 / 4} {
 		run := runTraced(t, loadTables(t, body, tables{"dependencies": "app,db," + behavior + ",", "boot": "m1,10"}))
-		run.expectTimes("start app/2", run.times[cause]...)
+		run.expectTimes("start app/2", run.times["start app/0"][0]+expected)
 	}
 }
 
@@ -90,8 +103,8 @@ machines:
 services:
 - {name: db, machines: [m3]}
 - {name: app, machines: [m1, m2, m2], min_ready: 2, start_estimate: 20s}`,
-		tables{"dependencies": "app,db,none,", "durations": "app,0,never", "boot": "m2,10;m3,never"}))
-	if starts := slices.Concat(run.times["start app/1"], run.times["start app/2"]); len(starts) != 2 || slices.Max(starts) > 10+140+20+5 {
+		tables{"dependencies": "app,db,none,", "durations": "app,0,never", "boot": "m2,200;m3,never"}))
+	if starts := slices.Concat(run.times["start app/1"], run.times["start app/2"]); len(starts) != 2 || slices.Max(starts) > 200+140+20+5 || slices.Min(starts) < 200+140 {
 		t.Errorf("app/1 and app/2 start at %v, expected one trial after 140 s, and the other when that is ready", starts)
 	}
 	run.expectObserved()
