@@ -31,6 +31,10 @@ Simulated with `lumen generate --errors edges --scale 0.1`, seeds 101, 102, 105,
 - An immediate restart costs nothing in the scenario, where a waiting start has done no work. A real one may have replayed a log before it asked.
   It is therefore limited to what priority 0 needs, and to starts that asked in the first quarter of their usual duration.
 
+**A single lookup is weak.** The first measurement on 20 other seeds (1001 to 1020) met every target in 14. The worst ratios were 1.27, 1.54 for priority 0, and 1.49 in the second recovery.
+Several misses were slow services with one needless lookup: held for a whole start, then restarted, and then stored as an edge. At full size that doubled the time of priority 0.
+Such a lookup now holds the siblings for a quarter of a start, and its edge is dropped if the start finishes. On seeds 1005 and 1006, priority 0 went from 1.54 to 1.11, and from 1.36 to 1.16.
+
 ## What the searches found
 
 `TestLivenessWithUndeclaredEdges` omits two thirds of the edges of regions without slack. The first version stalled in 12 of 1,000 such regions.
@@ -42,3 +46,5 @@ Simulated with `lumen generate --errors edges --scale 0.1`, seeds 101, 102, 105,
 
 In generated regions, a completed `oneshot` did not count as a success, so its failing siblings stayed last for 27 minutes.
 And a target that waits for an observed edge at first did not count as on time, which the checker reported as an early waiver (P4).
+
+With every lookup hidden behind a forwarder (`simulation.Config.HidesLookupSenders`), one large service explained away the lookups of small ones, which then hung permanently. Those starts are now restarted without an edge.

@@ -62,10 +62,6 @@ func (s *Scheduler) cutWindow(now clock.Instant, batch *ledger.Batch, found verd
 	}
 }
 
-func (s *trackedState) listAllInstances(id region.ServiceID) []region.InstanceID {
-	return slices.Concat(s.plan.Services[id].Instances, s.state.ListServiceReplacements(id))
-}
-
 // followTest takes the outcomes of a member. It returns true while its delays are part of the test, and no evidence for another.
 func (s *Scheduler) followTest(now clock.Instant, w *serviceWindow, id region.ServiceID, recent outcomes) (isUnderTest bool) {
 	p := &s.lateness.progress[id]
