@@ -90,7 +90,7 @@ func TestSeedsWithChangedIdentities(t *testing.T) {
 
 func TestSeedsWithAWrongManifest(t *testing.T) {
 	checkSeedsReach(t, slices.Concat(firstPlanChangeSeeds, []uint64{0, FirstOperatorSeed}), WrongManifestSeedOffset+*firstSeed-1,
-		"lookup of an unready service", "collapse", "control disable_inference")
+		"lookup of an unready service", "collapse", "advisory preemption", "control disable_inference")
 }
 
 // firstPlanChangeSeeds has the first of each kind of seed with plan changes.
