@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
+	"lumen.example/lumen.git/internal/testsupport"
 )
 
 // wrongManifest says which errors a region has. They last for the whole run.
@@ -30,6 +32,20 @@ func TestLivenessWithCapacities(t *testing.T) {
 
 func TestLivenessWithBothErrors(t *testing.T) {
 	searchLiveness(t, wrongManifest{true, true}.checkLiveness, *firstRegion, *regionCount/5)
+}
+
+// Each change of timing cures some of these regions by chance, so the issue lasts while any of them stalls.
+func TestKnownStallsWithAWrongManifest(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	var stalled []uint64
+	for errors, seeds := range map[wrongManifest][]uint64{
+		{hasEdges: true}:      {1074, 3790, 101_030},
+		{hasCapacities: true}: {100_185},
+		{true, true}:          {329, 483, 657, 100_537, 101_322, 101_783, 102_268, 102_302, 102_964},
+	} {
+		stalled = append(stalled, slices.DeleteFunc(seeds, func(seed uint64) bool { return errors.checkLiveness(seed).failure == "" })...)
+	}
+	testsupport.ExpectKnownIssue(t, len(stalled) > 0, fmt.Sprint("these regions stall: ", stalled))
 }
 
 // checkLiveness requires every instance to become ready, after faults and with inference turned off for a while.
