@@ -29,8 +29,8 @@ With UIDs the checker sees that. Without them it sees a new row at an unchanged 
 
 - *Keep the row of the unchanged placement.* It was built, passed the seed, and was dropped: the data then goes to the new port, while `b72c9077` leaves it with the running process.
 - *Keep that row, and give it another directory,* as `b72c9077` does. It needs the directory assignment that the UIDs replaced, and was not built.
-- **Let the checker accept it** if the removed row has no process, and a row of that machine that had left before it came is declared again. That row need not be live: its grant can be open without a process.
-  Each such row excuses one. `TestCheckerAcceptsOnlyAReturnToTheFormerPortWithoutUIDs` has two neighboring cases that stay violations.
+- **Let the checker accept it** if the removed row has had no process since the change, and a row of that machine that had left before it came is declared again. That row need not be live: its grant can be open without a process.
+  Each such row excuses one. `TestCheckerAcceptsOnlyAReturnToTheFormerPortWithoutUIDs` has three neighboring cases that stay violations.
 
 ## Not reproduced
 

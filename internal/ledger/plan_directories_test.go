@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -41,9 +42,12 @@ func TestTakeoverThatVersion2WouldNotHoldIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := l.CheckTakeovers(next, true, false); err != nil {
+		t.Errorf("CheckTakeovers() = %v under the latest version, which sets a hold", err)
+	}
 	l.version = Version2
-	if l.CheckTakeovers(next, true, false) == nil {
-		t.Error("CheckTakeovers accepted a takeover for which version 2 sets no hold")
+	if err := l.CheckTakeovers(next, true, false); err == nil || !strings.Contains(err.Error(), "finish the upgrade") {
+		t.Errorf("CheckTakeovers() = %v, expected the refusal of a takeover for which version 2 sets no hold", err)
 	}
 }
 

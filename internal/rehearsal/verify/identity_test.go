@@ -67,11 +67,13 @@ func TestCheckerFollowsUIDs(t *testing.T) {
 func TestCheckerAcceptsOnlyAReturnToTheFormerPortWithoutUIDs(t *testing.T) {
 	for name, test := range map[string]struct {
 		versions    [][]region.InstanceIndex
+		hasRun      bool // at port 6, between the versions
 		isViolation bool
 	}{
-		"db/0 stays at the port that it has yet to leave": {[][]region.InstanceIndex{{1}, {0, 2}}, false},
-		"the former port is not declared again":           {[][]region.InstanceIndex{{1}, {2}}, true},
-		"both ports were declared together":               {[][]region.InstanceIndex{{0, 1}, {0, 2}}, true},
+		"it has left its former port":                     {[][]region.InstanceIndex{{1}, {0, 2}}, true, true},
+		"db/0 stays at the port that it has yet to leave": {[][]region.InstanceIndex{{1}, {0, 2}}, false, false},
+		"the former port is not declared again":           {[][]region.InstanceIndex{{1}, {2}}, false, true},
+		"both ports were declared together":               {[][]region.InstanceIndex{{0, 1}, {0, 2}}, false, true},
 	} {
 		declared, _ := historytest.LoadRegion(t, `{name: db, machines: [m1], port: 5}`, "")
 		events, services := historytest.ParseEvents(t, declared, "0 boot m1; 0 boot m2; 1 start+ready db/0"), slices.Clone(declared.Services)
@@ -84,6 +86,13 @@ func TestCheckerAcceptsOnlyAReturnToTheFormerPortWithoutUIDs(t *testing.T) {
 			events = append(events, history.Event{
 				Kind: history.PlanActivated, Time: historytest.ToInstant(float64(2 + index)), LedgerIndex: region.LedgerIndex(1 + index), Generation: region.Generation(2 + index), Detail: detail,
 			})
+			if index == 0 && test.hasRun {
+				run := historytest.ParseEvents(t, declared, "2.2 exit db/0; 2.4 start+exit db/0")
+				for i := 1; i < len(run); i++ {
+					run[i].Index, run[i].Generation = 1, 2
+				}
+				events = append(events, run...)
+			}
 		}
 		checker := NewChecker(topology.New(declared), protocolHeader)
 		for _, event := range events {

@@ -20,8 +20,8 @@ func restoresDirectories(next *topology.Topology, service region.ServiceID, plac
 	})
 }
 
-// returnsToFormerRow judges a row that the latest version removes, if that has no UIDs. It reports whether the row has no process and has
-// only stood in for one that is declared again, and that hasReturned lacks. An instance that has yet to leave its former placement stays there.
+// returnsToFormerRow judges a row that the latest version removes, if that has no UIDs. It reports whether the row has had no process
+// while it stood in for one that is declared again, and that hasReturned lacks. An instance that has yet to leave its former placement stays there.
 func (c *Checker) returnsToFormerRow(id region.InstanceID, hasReturned map[region.InstanceID]bool) bool {
 	next, service := c.layout, c.layout.ServiceOf[id]
 	if next.HasUIDs() || c.instances[id].live {
@@ -35,7 +35,7 @@ func (c *Checker) returnsToFormerRow(id region.InstanceID, hasReturned map[regio
 			last--
 		}
 		isContinuable := next.MachineOf[former] == next.MachineOf[id] || previous.CountDeclared(service) == 1
-		if last >= 0 && !earlier[last].IsDeclared(id) && isContinuable && !hasReturned[former] {
+		if last >= 0 && !earlier[last].IsDeclared(id) && c.instances[id].generation < earlier[last+1].FirstGeneration && isContinuable && !hasReturned[former] {
 			hasReturned[former] = true
 			return true
 		}
