@@ -97,7 +97,7 @@ type Control struct {
 	KeepsDependents bool
 	// ReleasesPower makes ActionStop set HasReleasedPower.
 	ReleasesPower bool
-	// HoldsAsRetired makes ActionStop of a declared instance also set HoldDowntime, which no reboot ends. In standby it does nothing else.
+	// HoldsAsRetired makes ActionStop of a declared instance set HoldDowntime, which no reboot ends, instead of HoldGrants. In standby it stops nothing.
 	HoldsAsRetired bool
 	// IsForced makes ActionStop ignore the order, ActionRetry stop the attempts that are not ready,
 	// ActionHandover accept a region that is not serving, and ActionAllowOn exceed a budget.

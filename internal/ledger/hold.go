@@ -144,10 +144,12 @@ func (s *State) appendHardDependents(services []target.Target) []target.Target {
 
 func (s *State) applyStop(control *Control) {
 	if control.HoldsAsRetired && control.Target.Kind == target.Instance && !control.Target.IsReplacement() {
-		s.setDowntimeHold(region.InstanceID(control.Target.ID), true)
-		if s.isStandby {
-			return
+		// HoldGrants would pass to its next placement if it held a whole service or domain, and stop the process there.
+		id := region.InstanceID(control.Target.ID)
+		if s.setDowntimeHold(id, true); !s.isStandby && s.isControllable(control, id) {
+			s.orderStop(id)
 		}
+		return
 	}
 	if s.isStandby {
 		s.applyArm(control)

@@ -16,8 +16,11 @@ import (
 
 // NoteSourceCount takes the number of the lost ledger's nodes, and of those whose directories the recovery has read. Only a majority holds every commit.
 func (s *Snapshot) NoteSourceCount(sourceCount, nodeCount int) {
-	s.lacksSourceQuorum = 2*sourceCount <= nodeCount
+	s.lacksSourceQuorum = s.lacksSourceQuorum || 2*sourceCount <= nodeCount
 }
+
+// LacksSourceQuorum reports whether the ledger of a recovery snapshot begins with MayLackPlanVersions.
+func (s *Snapshot) LacksSourceQuorum() bool { return s.lacksSourceQuorum }
 
 // MayLackPlanVersions reports whether most machines may hold a plan that the sources of lumen recover have missed.
 func (s *State) MayLackPlanVersions() bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
@@ -9,10 +10,11 @@ import (
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
+const threeMachines = regiontest.TwoMachines + "  - {name: m3, address: 127.1.0.3, domain: site}\n"
+
 // newLedgerWithLostMove returns a recovered ledger in which only m1 has registered, and a lost version that moves db/0 from there to m3.
 func newLedgerWithLostMove(t *testing.T) (testLedger, *plan.Plan) {
-	l := newRunningLedger(t, regiontest.TwoMachines+"  - {name: m3, address: 127.1.0.3, domain: site}\n"+
-		"services: [{name: db, machines: [m1]}, {name: web, machines: [m1], replace: always}]")
+	l := newRunningLedger(t, threeMachines+"services: [{name: db, machines: [m1]}, {name: web, machines: [m1], replace: always}]")
 	successor := plan.NewSuccessor(l.plan, 1)
 	successor.Move(0, 2, 0)
 	lost, err := successor.Build()
@@ -95,5 +97,41 @@ func TestVersionThatARecoveryHasKeptIsNotLost(t *testing.T) {
 		if parsed, isValid := plan.ParseRevision(revision.String()); !isValid || l.IsLostRevision(parsed) != expected {
 			t.Errorf("IsLostRevision(%s) = %t, expected %t", revision, !expected, expected)
 		}
+	}
+}
+
+func TestRepeatedManifestInheritsNoHoldFromItsLostMove(t *testing.T) {
+	l, lost := newLedgerWithLostMove(t)
+	controls, err := l.BuildLostMoveControls(lost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.applyBatch(Batch{Controls: controls})
+	l.expectActivation(l.stageManifest(threeMachines+"services: [{name: db, machines: [m3]}]"), "")
+	if record := l.getRecord("db/0"); record.HasGrantHold() {
+		t.Errorf("db/0 has the hold %b on m3, expected none", record.Hold)
+	}
+}
+
+func TestWaitForHalfOfTheMachinesEndsOnce(t *testing.T) {
+	l, _ := newLedgerWithLostMove(t)
+	l.submitControl(ActionFence, "m2")
+	header, _, _ := strings.Cut(threeMachines, "  - {name: m1")
+	l.expectActivation(l.stagePlan(func(successor *plan.Successor) {
+		successor.Declare(regiontest.CompilePlan(t, header+"  - {name: m3, address: 127.1.0.3, domain: site}\nservices: [{name: db, machines: [m3]}]"), true)
+		successor.RevokeMachines(l.IsMachineIdle, l.MayBeOn)
+	}), "")
+	if l.unrevokedCount != 1 || l.MayLackPlanVersions() {
+		t.Errorf("MayLackPlanVersions() = %t with %d machines, expected false with 1", l.MayLackPlanVersions(), l.unrevokedCount)
+	}
+}
+
+// P3
+func TestWaitForHalfOfTheMachinesOutlastsASecondRecovery(t *testing.T) {
+	l, _ := newLedgerWithLostMove(t)
+	snapshot := NewRecoverySnapshot(l.plan, 2, l.budgets).KeepRecords(l.plan, l.State)
+	snapshot.NoteSourceCount(3, 3)
+	if l.startRecoveredLedger(snapshot); !l.MayLackPlanVersions() {
+		t.Error("MayLackPlanVersions() = false, although only one of three machines had registered")
 	}
 }

@@ -148,6 +148,7 @@ func (s *State) releaseWorstCase(id region.MachineID) {
 		s.chargeWorstCase(id, -1)
 		s.changes.BudgetChanged = true
 		if s.unaccountedCount == 0 || mayHaveLackedVersions && !s.MayLackPlanVersions() { // what must not run twice has waited for this on every machine
+			s.lacksSourceQuorum = false // or the removal of registered machines would begin the wait again
 			for machine := range region.MachineID(len(s.machines)) {
 				s.changes.Grantable = append(s.changes.Grantable, machine)
 			}

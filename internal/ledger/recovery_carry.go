@@ -18,7 +18,7 @@ import (
 func (s *Snapshot) KeepRecords(compiled *plan.Plan, lost *State) *Snapshot {
 	lost.applyVersion(&Batch{})
 	s.watermark, s.chronology, s.events, s.sync.Peaks = lost.watermark, lost.chronology, lost.events, lost.sync.Peaks
-	s.archivedRequests, s.sync.OverallPeak = lost.archivedRequests, lost.sync.OverallPeak
+	s.archivedRequests, s.sync.OverallPeak, s.lacksSourceQuorum = lost.archivedRequests, lost.sync.OverallPeak, lost.MayLackPlanVersions()
 	if versions := lost.plans.versions; lost.plan.Revision == compiled.Revision {
 		s.sync, s.plans.versions = lost.sync, versions[:max(0, len(versions)-1)] // KeepAppliedPlan adds the last
 	}

@@ -14,10 +14,10 @@ import (
 func TestRecoveryClassifiesEveryField(t *testing.T) {
 	for recordType, fieldsByRule := range map[reflect.Type]map[string]string{
 		reflect.TypeFor[records](): {
-			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused disabledInferences plans takeovers replacements preparations hasHandedOver archivedRequests observedEdges windows",
+			"carried":                             "watermark instances machines budgets durations chronology trust sync events isPaused disabledInferences plans takeovers replacements preparations hasHandedOver lacksSourceQuorum archivedRequests observedEdges windows",
 			"replaced by a pause, unless removed": "stopRecords",
 			"may be outdated and permits starts":  "waivers waivedMachines lowered",
-			"belongs to the new epoch":            "index term termIndex generation version lacksSourceQuorum recentWaivers formerWaivers unreadyRestarts",
+			"belongs to the new epoch":            "index term termIndex generation version recentWaivers formerWaivers unreadyRestarts",
 			"carried until evidence ends standby": "isStandby isStandbyCarried automaticHandoverIndex",
 			"begins again, as at a handover":      "downtime provisionalHolds",
 			"reported after the registration":     "unplannedCallers",

@@ -70,6 +70,7 @@ type Recovery struct {
 	sourceNodes                   map[region.NodeID]bool
 	lostMovesError                error
 	beginsPaused, beginsInStandby bool // set by Commit
+	lacksSourceQuorum             bool // likewise
 }
 
 // PrepareRecovery reads what is left of the cluster, and checks that it has no working quorum.
@@ -117,7 +118,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	}
 	trust := r.buildTrust(epoch)
 	snapshot := r.buildSnapshot(epoch).KeepTrust(trust)
-	r.beginsPaused, r.beginsInStandby = snapshot.BeginsPaused(), snapshot.BeginsInStandby()
+	r.beginsPaused, r.beginsInStandby, r.lacksSourceQuorum = snapshot.BeginsPaused(), snapshot.BeginsInStandby(), snapshot.LacksSourceQuorum()
 	recovered, err := r.writer.WriteRecoveredCluster(r.OutputDirectory, nodes, snapshot.Encode(), trust.Revocations, r.formerMembership)
 	if err == nil {
 		r.Operator.AdoptMembership(recovered)

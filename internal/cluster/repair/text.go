@@ -105,6 +105,9 @@ func (r *Recovery) DescribeNextSteps() string {
 	} else if r.beginsPaused {
 		text.WriteString("  4. The region is PAUSED, because the old ledger had a pause or stop orders. Repeat each lumen stop that must stay, then run lumen resume.\n")
 	}
+	if r.lacksSourceQuorum {
+		text.WriteString("The old data may lack plan versions, so no instance with data starts until half of the machines have registered. Run lumen fence for those that stay off.\n")
+	}
 	if r.beginsInStandby {
 		text.WriteString("The region is in STANDBY, as the old data or the agents show. If it had been armed since, run lumen arm.\n")
 	}
