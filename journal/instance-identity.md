@@ -94,11 +94,21 @@ The rule is now the inverse (`other_data.go`): all data of the service may be th
 | Also a removal that keeps the machine and adds no instance | `plans/73` failed: a manifest that exchanges a machine, and a later move there, needed a decision that `b72c9077` did not. |
 | A list in the plan of the UIDs that ended without a decision | Not built. It grows with each removed machine, on every agent. |
 | Also a removal that keeps the machine and restores no UID | The property test found an instance that got a second UID at a rename, was removed with that, and got its first back in a later rollback. |
-| **The same, except for an instance that has been removed itself** | Only such an instance can have had a later UID. One that gets a new UID at an undeclared rename can still start beside data that was retired under an earlier one, which the property test accepts. The plan marks the rows as retired, and the agent copies that to the identity, which outlasts the row but not its epoch: a recovery may lose the removal. |
+| **The same, except for an instance that has been removed itself** | Only such an instance can have had a later UID. One that gets a new UID at an undeclared rename can still start beside data that was retired under an earlier one, which `TestKnownInstanceStartsEmptyBesideDataRetiredUnderItsEarlierUID` shows: only the directory on the renamed machine links the two UIDs. The plan marks the rows as retired, and the agent copies that to the identity, which outlasts the row but not its epoch: a recovery may lose the removal. |
 
-The price is one decision where a sibling moved away and was removed after the reuse of its row, or was removed before the upgrade, or while its agent was down until that reuse.
+The price is one decision where a sibling moved away and was removed after the reuse of its row, or lost its row before the upgrade, or while its agent was down until that reuse.
 Keeping those rows failed `TestIDsAreReusedWhileAnAgentIsDown`.
 Without UIDs the only fact is a row that names the directory. The machine's name in `last-launch` was tried too, and failed once a machine returned after the reuse of some of its rows.
+
+The property test accepts each refusal that this rule predicts, so it could not show that the rule refused ordinary histories. Reading, and a random search that accepts none, found four kinds (`repair/125`).
+`TestScalingAtOnePortRefusesNoLaunch` is that search without moves and duplicates, with which the price above still shows. Each rule was narrowed:
+
+| history | rule |
+| --- | --- |
+| Scaled away and declared again, and later moved beside a retired sibling's data | A return from a retirement is no restoration: the operator had ended the instance, so it had no other UID meanwhile. |
+| Declared again before its first launch, as in standby | A restored instance takes over the directory of its port if there is no other data that may be its own. Writing the takeover when the plan arrives was rejected: `--new-data` could not undo it. |
+| Three duplicates, then one, then two | Retired duplicates are taken in order, as their rows would have been. |
+| Removed before the upgrade | The first plan with UIDs derives the retirement, unless a row on a removed machine may reveal a rename. |
 
 After 12 changes of `BenchmarkRepeatedChanges/daemon` the marks make the plan 15.7 MB instead of 15.3 MB. The user CPU time is 25.7 s with and without them (real, one run each, on a loaded host).
 
@@ -108,7 +118,8 @@ The agent now ends it at the launch, by a file outside the directory. The decisi
 ## Moves that `lumen recover` loses
 
 An agent with a lost plan does not register, so two inventories with one UID never meet in the ledger. The leader therefore asks 32 unaccounted machines a second for their plan, compares the UIDs, and stops and holds what that places on an unaccounted machine.
-That alone loses the race against the former machine, which was off during the move and so joins first. Waiting for all machines would make each dead one block all data. Instances with data wait for half of them:
+The first version also set a stop order, which passed to the next placement of an only instance, and stopped the process that it was to protect (`repair/126`).
+The comparison alone loses the race against the former machine, which was off during the move and so joins first. Waiting for all machines would make each dead one block all data. Instances with data wait for half of them:
 a version that most machines hold then always comes first. As a rule for every recovery that failed `TestRecoveryFromCorruptNodesWithoutWitnesses`, in which one machine of three must start without an operator.
 It therefore applies only if the sources are a minority of the nodes. What remains needs holders that are all unreachable, and either backups of most nodes or half of the machines without that version.
 

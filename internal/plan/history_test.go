@@ -41,6 +41,7 @@ type planHistory struct {
 	renameCounts     [hostCount]int
 	isDown           [hostCount]bool
 	isAbsent         [hostCount]bool // from the next manifest
+	isStandby        bool            // agents get each plan, and launch nothing
 	generation       region.Generation
 
 	versions      []*plan.Plan
@@ -210,7 +211,9 @@ func (h *planHistory) activatePlan(built *plan.Plan) {
 		h.requireSuccess(err)
 		h.setRequests(host)
 		for _, id := range active.Machines[h.findMachine(host)].Instances {
-			h.launches[active.Instances[id].Index] = h.launchInstance(host, id)
+			if !h.isStandby {
+				h.launches[active.Instances[id].Index] = h.launchInstance(host, id)
+			}
 		}
 	}
 }

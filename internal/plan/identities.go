@@ -140,7 +140,8 @@ func (p *Plan) FindDeclaredUID(service region.ServiceID, uid region.InstanceUID)
 // another name, or restores a UID of the service that was not retired, which may be the same instance.
 func (p *Plan) IsRetired(id region.InstanceID) bool { return p.identities.isRetired[id] }
 
-// IsRestored reports whether a declared instance with data has ever been removed. It may have had another UID meanwhile.
+// IsRestored reports whether an instance with data has ever returned from a removal that was not known to be a retirement.
+// It may have had a later UID meanwhile.
 func (p *Plan) IsRestored(id region.InstanceID) bool { return p.identities.isRestored[id] }
 
 // GetManifestID returns the id that the manifest gives to an instance, or "". An agent's plan has only those of its machine.
@@ -264,7 +265,9 @@ func (s *Successor) markRemovedRows() {
 	for _, id := range ListAddedInstances(active, p) {
 		others := p.ListOtherPlacements(id)
 		isNew := p.IsFirstPlacement(id) && !p.HasSameInstance(active, id)
-		continuesUnrestored := slices.ContainsFunc(others, func(other region.InstanceID) bool { return active.IsDeclared(other) && !active.IsRestored(other) })
+		continuesUnrestored := slices.ContainsFunc(append(others, id), func(row region.InstanceID) bool {
+			return (active.IsDeclared(row) || t.isRetired[row]) && !active.IsRestored(row)
+		})
 		if !isNew && !continuesUnrestored && p.GetService(id).MayHaveData() {
 			t.isRestored[id] = true
 		}
@@ -289,7 +292,9 @@ func (s *Successor) markRemovedRows() {
 		}
 		if !t.isVacated[removed] && !restoresUID[row.Service] && !p.Machines[row.Machine].IsRemoved {
 			for _, id := range append(p.ListOtherPlacements(removed), removed) {
-				t.isRetired[id] = true
+				if t.isRetired[id] = true; active.IsRestored(removed) {
+					t.isRestored[id] = true
+				}
 			}
 		}
 		for _, id := range active.listDuplicates(row) {

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -158,8 +159,10 @@ func (m *operatorModel) checkLaunch(token string, started launch) {
 	}
 	key := fmt.Sprint(token, " ", started.host)
 	if name := m.directories[key]; name != started.name && m.wasRetired[token] && m.hasUndeclaredRename {
-		// The operator has given up that data, and nothing links its UID to the one that the instance got at the rename.
-		if identity, _ := instancedir.ReadIdentity(filepath.Join(m.getHostDirectory(started.host), name)); identity != nil && identity.Retirement.IsRetired {
+		// Only the case of TestKnownInstanceStartsEmptyBesideDataRetiredUnderItsEarlierUID.
+		former, _ := instancedir.ReadIdentity(filepath.Join(m.getHostDirectory(started.host), name))
+		present, _ := instancedir.ReadIdentity(filepath.Join(m.getHostDirectory(started.host), started.name))
+		if former != nil && present != nil && former.Retirement.IsRetired && cmp.Or(cmp.Compare(former.UID.Series, present.UID.Series), cmp.Compare(former.UID.Ordinal, present.UID.Ordinal)) < 0 {
 			delete(m.directories, key)
 		}
 	}

@@ -153,7 +153,24 @@ func (p *Plan) deriveUIDs() *Plan {
 			}
 		}
 	}
+	derived.deriveRetirements()
 	return &derived
+}
+
+// deriveRetirements ends deriveUIDs. A service with a row on a removed machine gets none, because that may be a declared host under another name.
+func (p *Plan) deriveRetirements() {
+	isOnRemovedMachine := func(id region.InstanceID) bool { return p.Machines[p.Instances[id].Machine].IsRemoved }
+	for service := range region.ServiceID(len(p.Services)) {
+		removed := p.listRemovedInstances(service)
+		if !p.Services[service].MayHaveData() || slices.ContainsFunc(removed, isOnRemovedMachine) {
+			continue
+		}
+		for _, id := range removed {
+			if !p.identities.isUnattributed[id] && !slices.ContainsFunc(p.ListOtherPlacements(id), p.IsDeclared) {
+				p.identities.isRetired[id] = true
+			}
+		}
+	}
 }
 
 // KeepLegacyFormat makes the successor of a plan without UIDs one that earlier releases read. It must precede Build.

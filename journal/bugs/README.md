@@ -407,6 +407,10 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A rollback after `lumen recover` crashed the leader](property-rollback-panics-after-recover.md)
 - [An instance started in an empty directory beside its data](reading-empty-directory-beside-data.md)
 - [A lost move went unnoticed if no agent answered `lumen recover`](repair-107-lost-move-without-an-answer.md)
+- [Repeating a lost manifest stopped the instance that it had moved](repair-126-repeated-manifest-inherits-a-stop.md)
+- [Ordinary scaling left instances that a cold start refused to launch](repair-125-ordinary-histories-need-a-decision.md)
+- [`lumen doctor` missed a refused launch under a plan without UIDs](repair-125-doctor-misses-a-refused-launch.md)
+- [The wait for half of the machines could begin again, or end early](reading-wait-for-half-of-the-machines.md)
 - [A dependency that collapsed under its clients stopped the recovery](field-06-collapsing-dependency.md)
 - [A sync kept the `idle_watts` of deleted nodes](connectors-114-idle-watts-of-deleted-nodes.md)
 - [A machine that died in a warmup held `max_dependent_load` permanently](field-32-machine-dies-in-a-warmup.md)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lumen.example/lumen.git/internal/base/region"
 )
@@ -27,7 +28,7 @@ type Request struct {
 	IsRemoved        bool
 	IsRetired        bool
 	Epoch            region.Epoch // of the plan
-	IsRestored       bool         // it may have had another UID, even a retired one
+	IsRestored       bool         // it may have had a later UID, even a retired one
 	IsFirstPlacement bool         // the UID was issued for this row
 	MayHaveData      bool
 }
@@ -55,6 +56,8 @@ type instanceKey struct {
 }
 
 func (r *Request) getKey() instanceKey { return instanceKey{r.UID, r.ReplacementNumber} }
+
+func (r *Request) formatNamePrefix() string { return fmt.Sprintf("%s-%d", r.Service, r.Port) }
 
 func (r *Request) getRetirement() Retirement {
 	if r.IsRetired {
@@ -330,23 +333,35 @@ func (a *assigner) takeOverByPort(r *Request) {
 		return other != r && a.assignments[other.getKey()] == nil && other.MayHaveData && !other.IsRemoved && other.ReplacementNumber == 0 &&
 			!other.IsFirstPlacement && other.Choice != region.ChoiceNewData && other.Choice != region.ChoiceChecked
 	})
+	// A restored instance may have left any data under a later UID, and then the directory with its port is a sibling's.
+	mayOwnOther := r.IsRestored && slices.ContainsFunc(a.directories, func(d *directory) bool {
+		user, hasPort := a.users[d.name], d.port == r.Port && d.identity != nil && !d.identity.IsSuperseded
+		return !d.isReplacement && (user == nil && !hasPort || user != nil && user.IsRemoved) && a.hasData(d.name)
+	})
 	candidates := a.listForgotten(r, func(d *directory) bool {
 		if d.port != r.Port {
 			return false
 		} else if d.identity == nil {
 			return !hasRival && (!r.IsRestored || d.name == r.DefaultName) || !a.hasData(d.name)
 		}
-		return !d.identity.IsSuperseded && !r.IsRestored && (r.ID == "" || d.identity.ID == "")
+		return !d.identity.IsSuperseded && !mayOwnOther && (r.ID == "" || d.identity.ID == "")
 	})
 	duplicates := slices.DeleteFunc(slices.Clone(a.requests), func(other *Request) bool {
 		return other.Port != r.Port || !mayTakeOver(other) || a.assignments[other.getKey()] != nil
 	})
+	// A service that has shrunk to fewer duplicates takes their directories in order as it grows, as it does while it has their rows.
+	areRetiredDuplicates := !slices.ContainsFunc(candidates, func(d *directory) bool {
+		return d.identity == nil || d.identity.Retirement != Retirement{true, r.Epoch} || d.identity.ID != "" || !strings.HasPrefix(d.name, r.formatNamePrefix()+"-")
+	})
+	if areRetiredDuplicates {
+		candidates = candidates[:min(len(candidates), 1)]
+	}
 	a.takeOver(r, candidates, len(duplicates))
 }
 
 // assignNew also takes an empty directory without an identity, as a crash or a probe leaves it.
 func (a *assigner) assignNew(r *Request) {
-	prefix := fmt.Sprintf("%s-%d", r.Service, r.Port)
+	prefix := r.formatNamePrefix()
 	if r.ReplacementNumber != 0 {
 		prefix = r.DefaultName
 	}

@@ -42,38 +42,61 @@ func (s *Store) readLastLaunch(name string) (launch lastLaunch) {
 }
 
 // RecordLaunch follows a successful Claim, and fails if lost plan versions or another machine name may have given the instance another directory.
-// It scans only at an instance's first launch with its port and machine name in an epoch, and under a plan with UIDs at most at its first.
 func (s *Store) RecordLaunch(id region.InstanceID, name string, generation region.Generation) error {
-	var requests []Request
-	var assignments map[region.InstanceID]*assignment
+	check, isNeeded := s.newLaunchCheck(id, name)
+	if !isNeeded {
+		return nil
+	}
+	if err := check.findRefusal(generation.Epoch()); err != nil {
+		return err
+	}
+	if err := s.updateLastLaunch(check.request, name, generation); err != nil { // a full disk must not prevent the launch
+		s.config.Logger.Warn("cannot record the launch beside the data directory", "directory", name, "error", err)
+	}
+	return nil
+}
+
+// launchCheck compares the directory name of request with the last launches of its service.
+type launchCheck struct {
+	*Store
+	request     *Request
+	name        string
+	previous    lastLaunch
+	requests    []Request
+	assignments map[region.InstanceID]*assignment
+}
+
+func (s *Store) newLaunchCheck(id region.InstanceID, name string) (c launchCheck, isNeeded bool) {
+	c = launchCheck{Store: s, name: name}
 	s.mutex.Lock()
 	if service := s.instances[id]; service != nil {
-		requests, assignments = service.requests, service.assignments
+		c.requests, c.assignments = service.requests, service.assignments
 	}
 	s.mutex.Unlock()
-	index := slices.IndexFunc(requests, func(r Request) bool { return r.Instance == id })
-	if index < 0 || !requests[index].MayHaveData || requests[index].ReplacementNumber != 0 {
+	index := slices.IndexFunc(c.requests, func(r Request) bool { return r.Instance == id })
+	if index < 0 || !c.requests[index].MayHaveData || c.requests[index].ReplacementNumber != 0 {
+		return c, false
+	}
+	c.request, c.previous = &c.requests[index], s.readLastLaunch(name)
+	return c, !c.request.IsLabeled || c.previous != lastLaunch{}
+}
+
+// findRefusal scans only before an instance's first launch with its port and machine name in an epoch.
+func (c launchCheck) findRefusal(epoch region.Epoch) error {
+	r := c.request
+	if r.IsRemoved || r.isCheckWaived(c.name) || c.previous.port == r.Port && c.isKnownToPlan(c.previous, epoch) {
 		return nil
 	}
-	r, previous := &requests[index], s.readLastLaunch(name)
-	if r.IsLabeled && previous == (lastLaunch{}) {
-		return nil
+	directories, _ := c.readDirectories(r.Service) // Claim reports the failure
+	lostName := c.findLostDirectory(r, directories, c.name, c.previous, epoch)
+	isKnown := slices.ContainsFunc(c.requests, func(row Request) bool { return row.Port == r.Port && c.assignments[row.Instance].name == lostName })
+	if lostName != "" && !isKnown {
+		return fmt.Errorf("before lumen recover or under another machine name, port %d had the data directory %s, but the plan gives it %s; "+
+			"run lumen move for it and this machine with --directory NAME, or rename %[2]s to %[2]s.old if its data is outdated", r.Port, lostName, c.name)
 	}
-	if !r.isCheckWaived(name) && (previous.port != r.Port || !s.isKnownToPlan(previous, generation.Epoch())) {
-		directories, _ := s.readDirectories(r.Service) // Claim has reported the failure
-		lostName := s.findLostDirectory(r, directories, name, previous, generation.Epoch())
-		isKnown := slices.ContainsFunc(requests, func(row Request) bool { return row.Port == r.Port && assignments[row.Instance].name == lostName })
-		if lostName != "" && !isKnown {
-			return fmt.Errorf("before lumen recover or under another machine name, port %d had the data directory %s, but the plan gives it %s; "+
-				"run lumen move for it and this machine with --directory NAME, or rename %[2]s to %[2]s.old if its data is outdated", r.Port, lostName, name)
-		}
-		if unowned := s.listUnownedData(name, directories, assignments, generation.Epoch()); len(unowned) > 0 && previous == (lastLaunch{}) && !s.hasData(name) {
-			return fmt.Errorf("the data directory %s is empty, and the data in %s may be its own; move %[1]s away and give this instance's directory its name, "+
-				"or append .old to their names if it has none", name, formatNames(unowned))
-		}
-	}
-	if err := s.updateLastLaunch(r, name, generation); err != nil { // a full disk must not prevent the launch
-		s.config.Logger.Warn("cannot record the launch beside the data directory", "directory", name, "error", err)
+	if unowned := c.listUnownedData(c.name, directories, c.assignments, epoch); len(unowned) > 0 && c.previous == (lastLaunch{}) && !c.hasData(c.name) {
+		return fmt.Errorf("the data directory %s is empty, and the data in %s may be its own; move %[1]s away and give this instance's directory its name, "+
+			"or append .old to their names if it has none", c.name, formatNames(unowned))
 	}
 	return nil
 }

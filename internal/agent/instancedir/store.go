@@ -3,6 +3,7 @@ package instancedir
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -127,6 +128,33 @@ func (s *Store) GetDirectory(id region.InstanceID) (name string, refusal error) 
 		return service.assignments[id].name, nil
 	}
 	return "", nil
+}
+
+// CheckLaunch returns why Claim or RecordLaunch would refuse an instance now, or as of the last scan once ctx ends. It writes nothing.
+func (s *Store) CheckLaunch(ctx context.Context, id region.InstanceID) error {
+	_, scanned := s.GetDirectory(id)
+	s.mutex.Lock()
+	service := s.instances[id]
+	s.mutex.Unlock()
+	result := make(chan error, 1)
+	go func() {
+		if scanned != nil && service != nil { // an operator may have removed its cause
+			service.diskMutex.Lock()
+			_, _ = s.scanDirectories(service) // the refusal then stays
+			service.diskMutex.Unlock()
+		}
+		name, refusal := s.GetDirectory(id)
+		if check, isNeeded := s.newLaunchCheck(id, name); refusal == nil && isNeeded {
+			refusal = check.findRefusal(check.request.Epoch)
+		}
+		result <- refusal
+	}()
+	select {
+	case refusal := <-result:
+		return refusal
+	case <-ctx.Done():
+		return scanned
+	}
 }
 
 // Claim precedes a launch in the directory name, in which no process may run. If that has the instance's identity, it costs one read.

@@ -30,7 +30,7 @@ func (s *Supervisor) CheckLaunches() map[region.InstanceID]error {
 	var checks sync.WaitGroup
 	for instance := range s.getSpecs() {
 		checks.Go(func() {
-			_, err := s.directories.GetDirectory(instance)
+			err := s.directories.CheckLaunch(ctx, instance)
 			if err == nil {
 				err = s.newAttempt(s.newRecord(region.Grant{Instance: instance}, region.PhaseIdle)).checkCommands(ctx)
 			}
