@@ -7,7 +7,10 @@ const (
 	// It weighs as much as priorErrorCount services.
 	priorErrorSigma, priorErrorCount = 0.5, 8.0
 	// minErrorSigma keeps a region of exact estimates from making every delay evidence.
-	minErrorSigma = 0.3
+	minErrorSigma = 0.4
+	// The predicted logarithm of the ratio is at least minSlope times the rivalry. Where most services need far less than
+	// their estimates, as with the default, that says nothing against one that needs all of it.
+	minSlope = -0.16
 	// A sample is clamped. An estimate that is far too long says nothing about those that are too short, and
 	// an overload must not hide the next one.
 	minLogError, maxErrorScore = -1.5, 2.5
@@ -23,7 +26,7 @@ type logNormal struct{ median, sigma float64 }
 // computeSurprise returns -ln P(duration > seconds).
 func (d logNormal) computeSurprise(seconds float64) float64 {
 	const minScore, maxExactScore = -2.5, 20
-	switch score := math.Log(seconds/d.median) / d.sigma; {
+	switch score := math.Log(max(0, seconds)/d.median) / d.sigma; {
 	case score > maxExactScore: // Erfc underflows soon after
 		return score*score/2 + math.Log(score*math.Sqrt(2*math.Pi))
 	case score > minScore:
@@ -61,7 +64,8 @@ func (e *estimateErrors) addSample(ratio float64, startCount int32) {
 		*e = estimateErrors{fade * e.weight, fade * e.sumX, fade * e.sumY, fade * e.sumXX, fade * e.sumXY, fade * e.sumYY, 0}
 	}
 	predicted := e.predictFirstStart(1, startCount)
-	e.addPoint(computeRivalry(startCount), min(max(math.Log(ratio), minLogError), math.Log(predicted.median)+maxErrorScore*predicted.sigma), 1)
+	center := math.Log(predicted.median)
+	e.addPoint(computeRivalry(startCount), min(max(math.Log(ratio), center-maxErrorScore*predicted.sigma, minLogError), center+maxErrorScore*predicted.sigma), 1)
 }
 
 func (e *estimateErrors) addPoint(x, y, weight float64) {
@@ -77,6 +81,6 @@ func (e *estimateErrors) predictFirstStart(expectedSeconds float64, startCount i
 	slope := min(0, covariance/(e.sumXX/e.weight-meanX*meanX))
 	sigma := math.Sqrt(max(minErrorSigma*minErrorSigma, e.sumYY/e.weight-meanY*meanY-slope*covariance))
 	// An error of the fit is common to all services, whose evidence is added up. The margin is three standard errors.
-	margin := 3 * sigma / math.Sqrt(e.weight)
-	return logNormal{expectedSeconds * math.Exp(meanY+slope*(computeRivalry(startCount)-meanX)+margin), sigma}
+	rivalry, margin := computeRivalry(startCount), 3*sigma/math.Sqrt(e.weight)
+	return logNormal{expectedSeconds * math.Exp(max(meanY+slope*(rivalry-meanX)+margin, minSlope*rivalry)), sigma}
 }

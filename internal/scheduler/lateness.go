@@ -20,7 +20,7 @@ const (
 	onTimeFactor, workingFactor = 1.3, 2
 	// A service whose first start was more surprising than this may have been slowed, so its starts show nothing.
 	maxWorkingSurprise = 2
-	// maxGuessedLateCount starts of a service can be late by its estimate alone.
+	// maxGuessedLateCount starts of a service can be late by its estimate alone. Each counts half.
 	maxGuessedLateCount = 16
 	// baselineSigma is how much the durations of all starts of one service may change together without an overload.
 	baselineSigma = 0.3
@@ -49,7 +49,7 @@ type cohort struct {
 	runningCount int32
 	size         int32 // includes the starts of this cohort, and of later ones, that have become ready
 	isLate       bool  // its running starts have been counted as such
-	isResumed    bool  // see restartClocks; its durations mean nothing
+	isResumed    bool  // its starts began before grantTime, so their durations are unknown
 	grantTime    float64
 	baseline     float64 // of its service at that time
 }
@@ -119,12 +119,13 @@ func (l *lateness) toSeconds(now clock.Instant) float64 {
 }
 
 // joinCohort begins to time a start. It must not precede one of the same service that is being timed.
-func (l *lateness) joinCohort(grantTime clock.Instant, id region.InstanceID) {
+// With isResumed the start began earlier, as on a machine that has been silent.
+func (l *lateness) joinCohort(grantTime clock.Instant, id region.InstanceID, isResumed bool) {
 	service, seconds := l.plan.Instances[id].Service, l.toSeconds(grantTime)
 	p := &l.progress[service]
-	if len(p.cohorts) == 0 || seconds-p.cohorts[len(p.cohorts)-1].grantTime > cohortSeconds || p.cohorts[len(p.cohorts)-1].isResumed {
+	if len(p.cohorts) == 0 || seconds-p.cohorts[len(p.cohorts)-1].grantTime > cohortSeconds || p.cohorts[len(p.cohorts)-1].isResumed != isResumed {
 		l.cohortCount++
-		p.cohorts = append(p.cohorts, cohort{number: l.cohortCount, grantTime: seconds, baseline: p.baseline})
+		p.cohorts = append(p.cohorts, cohort{number: l.cohortCount, grantTime: seconds, baseline: p.baseline, isResumed: isResumed})
 		l.busy.Set(uint(service))
 	}
 	last := &p.cohorts[len(p.cohorts)-1]
@@ -288,10 +289,10 @@ func (l *lateness) takeOutcomes(now clock.Instant, service region.ServiceID) out
 	for i := range p.cohorts {
 		if late := &p.cohorts[i]; !late.isLate && l.toSeconds(now)-late.grantTime > onTimeFactor*l.getNormalSeconds(service, late)+2*cohortSeconds {
 			late.isLate = true
-			p.recent.score -= float64(late.runningCount)
-			if p.guessedLateCount < maxGuessedLateCount {
-				p.guessedLateCount += late.runningCount
-				p.recent.score += float64(min(late.runningCount, max(0, p.guessedLateCount-maxGuessedLateCount)))
+			if guessCount := min(late.runningCount, maxGuessedLateCount-p.guessedLateCount); guessCount > 0 {
+				p.guessedLateCount, p.recent.score = p.guessedLateCount+guessCount, p.recent.score-float64(guessCount)/2
+			} else {
+				p.recent.score -= float64(late.runningCount)
 			}
 		}
 	}
@@ -315,7 +316,7 @@ func (l *lateness) measureWait(now clock.Instant, service region.ServiceID) floa
 // measureFailures returns for how long a service's attempts have failed. A wait for a retry does not count, unless none may follow.
 func (l *lateness) measureFailures(now clock.Instant, service region.ServiceID) float64 {
 	p := &l.progress[service]
-	if l.plan.Services[service].MaxAttempts > 0 && l.state.IsServiceFailed(service) {
+	if l.hasUsedAttempts(service) {
 		return l.toSeconds(now) - p.failureTime
 	}
 	seconds := p.lastFailureTime - p.failureTime
@@ -323,6 +324,10 @@ func (l *lateness) measureFailures(now clock.Instant, service region.ServiceID) 
 		seconds += l.toSeconds(now) - max(p.lastFailureTime, p.cohorts[0].grantTime)
 	}
 	return seconds
+}
+
+func (l *lateness) hasUsedAttempts(service region.ServiceID) bool {
+	return l.plan.Services[service].MaxAttempts > 0 && l.state.IsServiceFailed(service)
 }
 
 // countRetrying returns about how many instances of a service wait after a failed attempt.
@@ -336,7 +341,7 @@ func (l *lateness) measureDelay(now clock.Instant, service region.ServiceID) (wo
 	p, seconds := &l.progress[service], l.toSeconds(now)
 	consider := func(count, size int32, age float64, isFailing bool) {
 		lateSeconds, estimate := age-l.getLatencySeconds(), l.getEstimateSeconds(service)
-		if lateSeconds <= l.plan.Services[service].StartEstimate.Seconds() { // some instances may need all of it, however fast the others are
+		if lateSeconds <= l.plan.Services[service].StartEstimate.Seconds() && (!isFailing || !l.hasUsedAttempts(service)) { // some instances may need all of it, however fast the others are
 			return
 		}
 		surprise, median := math.Inf(1), max(p.slowSeconds, cmp.Or(p.baseline, p.extrapolateSeconds()))
@@ -347,6 +352,9 @@ func (l *lateness) measureDelay(now clock.Instant, service region.ServiceID) (wo
 			surprise = min(surprise, l.estimateErrors.predictFirstStart(estimate, count).computeSurprise(lateSeconds))
 		} else if p.baseline == 0 {
 			surprise = min(surprise, l.estimateErrors.predictFirstStart(estimate, 1).computeSurprise(lateSeconds))
+		}
+		if isFailing && l.hasUsedAttempts(service) { // no further evidence can come
+			surprise = max(surprise, minStrongestSurprise)
 		}
 		candidate := delay{min(surprise, computeStragglerSurprise(count, size, lateSeconds/l.getExpectedSeconds(service))), count, age, l.getExpectedSeconds(service), isFailing}
 		if candidate.isWorseThan(worst) {
@@ -413,6 +421,6 @@ func (s *Scheduler) inheritLateness(t *Timers) {
 	}
 	slices.SortStableFunc(starts, func(a, b region.InstanceID) int { return cmp.Compare(s.getStartTime(a), s.getStartTime(b)) })
 	for _, id := range starts {
-		s.lateness.joinCohort(s.getStartTime(id), id)
+		s.lateness.joinCohort(s.getStartTime(id), id, false)
 	}
 }

@@ -27,8 +27,8 @@ const (
 	tiedEvidence = 1.0
 	// minWitnessSurprise is that of a service whose starts count as late.
 	minWitnessSurprise = 0.3
-	// A window that limits the load is cut again only if some service has minRepeatSurprise. A milder delay just shrinks it.
-	minRepeatSurprise = 3
+	// Some service must have minStrongestSurprise. Many mild delays may be one error in all of their estimates, or a mild overload that only needs a smaller window.
+	minStrongestSurprise = 3
 	// minOverloadingCount is the smallest load that opens a window.
 	minOverloadingCount = 8
 	// A dependency must fail its probes for probeAlarmSeconds, in which its dependents do not finish normally.
@@ -143,8 +143,8 @@ func (s *Scheduler) judgeSuspect(seconds float64, key ledger.WindowKey) verdict 
 		return acquitted
 	case suspected.probeAlarmTime > 0 && seconds-suspected.probeAlarmTime >= probeAlarmSeconds:
 		return verdict{key: key, margin: math.Inf(1), isProbeSignal: true}
-	case isLimiting && suspected.maxSurprise < minRepeatSurprise:
-		return verdict{key: key, margin: math.Inf(-1), isLimiting: true}
+	case suspected.maxSurprise < minStrongestSurprise:
+		return verdict{key: key, margin: math.Inf(-1), isLimiting: isLimiting}
 	}
 	lateCount := float64(max(1, suspected.lateCount))
 	if isLimiting { // it is a known suspect, whatever its size

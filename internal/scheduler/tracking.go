@@ -131,11 +131,10 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	isStarting := record.Phase == region.PhaseStarting
 	if tracked.cohort != 0 {
 		s.observeStartEnd(now, id, record)
+	} else if isStarting && s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine) {
+		s.lateness.joinCohort(now, id, !tracked.isConfirmed)
 	}
 	if isStarting && !tracked.hasOverdueTimer {
-		if tracked.cohort == 0 && s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine) {
-			s.lateness.joinCohort(now, id)
-		}
 		s.preemption.startTimes[id] = now
 		s.startOverdueTimer(now, region.Grant{Instance: id, Generation: record.Generation})
 	}

@@ -21,6 +21,10 @@ const (
 	searchGain     = 0.4
 	steadyGain     = 0.15
 	thresholdShare = 0.5
+	// Far above the threshold, whatever has caused it no longer holds. The gain is searchGain again from steadyRatio
+	// times the threshold, and escapeGain from escapeRatio times.
+	steadyRatio, escapeRatio = 2, 4
+	escapeGain               = 1.0
 	// bindingShare of the limit must be in use for starts to say something about it.
 	bindingShare = 0.7
 	// storedLimitTolerance is the relative change of a limit that is worth a ledger record.
@@ -91,13 +95,17 @@ func (w *window) adjustLimit(score float64, endedCount int32) {
 		return
 	}
 	gain := searchGain
-	if w.limit >= float64(w.Threshold) && score > 0 {
+	switch ratio := w.limit / float64(max(1, w.Threshold)); {
+	case score <= 0 || ratio < 1:
+	case ratio < steadyRatio:
 		gain = steadyGain
+	case ratio > escapeRatio:
+		gain = escapeGain
 	}
 	gain += 1 / max(2, float64(w.getSize())) // at least one more start in each round
 	w.limit = max(1, w.minLimit, w.limit/2, w.limit+gain*score/w.share)
 	w.peakLimit = max(w.peakLimit, w.limit)
-	if threshold := int(w.peakLimit / (1 + searchGain)); w.limit < (1-steadyGain)*w.peakLimit-2 && threshold < w.Threshold {
+	if threshold := int(w.peakLimit / (1 + searchGain)); w.limit < (1-steadyGain)*w.peakLimit-2 && (threshold < w.Threshold || threshold > steadyRatio*w.Threshold) {
 		w.Threshold, w.isChanged = threshold, true
 	}
 	if w.limit > (1+storedLimitTolerance)*float64(w.Limit) && w.CutCount > 0 {
@@ -109,6 +117,12 @@ func (w *window) adjustLimit(score float64, endedCount int32) {
 // getProvenLimit omits the latest growth, under which no start has finished yet.
 func (w *window) getProvenLimit() float64 {
 	return min(w.limit, max(float64(w.Limit), w.limit/(1+searchGain)))
+}
+
+// raiseMinLimit follows each test without a result, so that an unproven window ends even if its starts are late.
+func (w *window) raiseMinLimit() {
+	w.minLimit = (1+searchGain)*max(w.minLimit, float64(w.Limit)) + 1
+	w.limit = max(w.limit, w.minLimit)
 }
 
 // doubleLimit follows a long time in which the window was full, and no start ended on time.

@@ -42,22 +42,32 @@ func (s *Scheduler) cutWindow(now clock.Instant, batch *ledger.Batch, found verd
 	w.cut(overload, suspected.carriedLoad)
 	w.Deadline, w.windowTest, w.timedCount = overload.Time+s.speed.ToClock(w.getDrainTime()), windowTest{witnesses: witnesses}, 0
 	suspected.carriedLoad, suspected.probeAlarmTime = 0, 0
+	s.forgetMembers(w)
+	for _, service := range w.members {
+		if maxAttempts := s.plan.Services[service].MaxAttempts; maxAttempts > 0 && s.lateness.busy.Test(uint(service)) {
+			if witnesses[service].isFailing {
+				w.Threshold = min(w.Threshold, w.Limit) // each overshoot would use attempts
+			}
+			for _, id := range s.listAllInstances(service) {
+				if s.state.GetInstance(id).IsExhausted(maxAttempts) {
+					s.ExcuseAttempts(batch, id, 1) // the test needs an attempt
+				}
+			}
+		}
+	}
+}
+
+// forgetMembers discards what has been measured under an overload. It says nothing about later starts, or about other dependencies.
+func (s *Scheduler) forgetMembers(w *serviceWindow) {
 	var keys []ledger.WindowKey
 	for _, id := range w.members {
-		if !s.lateness.busy.Test(uint(id)) {
-			continue
-		}
-		// What has been measured under the overload says nothing about later starts, or about other dependencies.
-		keys = s.listSuspects(id, keys)
-		for _, key := range keys {
-			s.windows.getSuspect(key).evidence = 0
-		}
-		s.lateness.forgetStarts(id)
-		s.discardSample(id)
-		for _, instance := range s.listAllInstances(id) {
-			if s.state.GetInstance(instance).IsExhausted(s.plan.Services[id].MaxAttempts) {
-				s.ExcuseAttempts(batch, instance, 1) // the test needs an attempt
+		if s.lateness.busy.Test(uint(id)) {
+			keys = s.listSuspects(id, keys)
+			for _, key := range keys {
+				s.windows.getSuspect(key).evidence = 0
 			}
+			s.lateness.forgetStarts(id)
+			s.discardSample(id)
 		}
 	}
 }
@@ -121,9 +131,13 @@ func (s *Scheduler) advanceTest(now clock.Instant, batch *ledger.Batch, w *servi
 	case w.State == ledger.WindowDraining:
 	case w.isProven:
 		w.setState(ledger.WindowConfirmed, 0)
+		w.minLimit = min(w.minLimit, w.limit/2)
 		s.excuseWitnesses(batch, w)
 	case ledgerTime < w.Deadline:
-	case w.hasWorked == isBusy, w.wasIdle && !w.hasWorked: // its limit follows its starts, or it has yet to get one
+	case w.hasWorked && isBusy: // its starts finish, and have shown neither
+		w.raiseMinLimit()
+		w.setState(ledger.WindowTesting, ledgerTime+s.getTestTime(w))
+	case !w.hasWorked && (w.wasIdle || !isBusy): // it has had no start for a whole test
 		w.wasIdle = false
 		w.setState(ledger.WindowTesting, ledgerTime+s.getTestTime(w))
 	default:

@@ -136,15 +136,15 @@ func (s *Scheduler) advanceWindow(now clock.Instant, batch *ledger.Batch, w *ser
 	}
 	if w.State == ledger.WindowDraining {
 		s.advanceDrain(now, batch, w)
-	} else if s.windows.getSuspect(w.WindowKey).evidence > maxWorkingSurprise {
+	} else if suspected := s.windows.getSuspect(w.WindowKey); suspected.evidence > maxWorkingSurprise && suspected.gain > 0 {
 		w.adjustLimit(min(0, w.score), w.onTimeCount)
 	} else {
 		w.adjustLimit(w.score, w.onTimeCount)
 	}
-	if w.State != ledger.WindowConfirmed {
-		s.advanceTest(now, batch, w)
-	} else if !w.isPrecaution() && w.limit >= float64(w.instanceCount) {
+	if w.State != ledger.WindowDraining && !w.isPrecaution() && w.limit >= float64(w.instanceCount) {
 		s.removeWindow(w)
+	} else if w.State != ledger.WindowConfirmed {
+		s.advanceTest(now, batch, w)
 	}
 	w.windowTally = windowTally{}
 	s.needsPass = s.needsPass || wasFull && !w.isFull()

@@ -48,10 +48,31 @@ func (s *Scheduler) observeWindows(now clock.Instant, changes *ledger.Changes) {
 	if changes.TermStarted || changes.InferencesChanged {
 		s.loadWindows(now)
 	}
+	for _, record := range changes.Windows {
+		s.followRecord(now, record)
+	}
 	if len(changes.ObservedEdges)+len(changes.DroppedEdges) > 0 {
 		for _, w := range s.windows.open {
 			s.setMembers(w, s.listMembers(w.WindowKey))
 		}
+	}
+}
+
+// followRecord keeps a follower from learning durations that the overload has stretched. A leader already has the record.
+func (s *Scheduler) followRecord(now clock.Instant, record ledger.Window) {
+	former := s.windows.byKey[record.WindowKey]
+	if former != nil && former.Window == record || !s.IsInferenceEnabled(ledger.InferenceWindows) {
+		return
+	}
+	if former != nil {
+		s.removeWindow(former)
+	}
+	s.windows.removals = nil
+	if record.State == ledger.WindowRemoved {
+		return
+	}
+	if w := s.addWindow(now, record); record.State == ledger.WindowDraining && (former == nil || former.Overload.Moment != record.Overload.Moment) {
+		s.forgetMembers(w)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
 
 // stableReadiness is how long a daemon must be ready before its attempt has succeeded.
@@ -37,4 +38,17 @@ func (t *Tracker) countFailuresAfterExit(id region.InstanceID) int32 {
 	default:
 		return state.failureCount + 1
 	}
+}
+
+// awaitsExcuse reports whether an unserved service may have used its attempts on an overloaded dependency. The stall deadline bounds the wait.
+func (t *Tracker) awaitsExcuse() bool {
+	isLimited := func(edge manifest.Dependency) bool {
+		return slices.ContainsFunc(t.actual.Capacities, func(row scenario.Capacity) bool { return row.Service == edge.Service })
+	}
+	for id := range region.ServiceID(len(t.services)) {
+		if countExcusableAttempts(&t.layout.Services[id]) > 0 && t.isUnserved(id) && slices.ContainsFunc(t.layout.Hard[id], isLimited) {
+			return true
+		}
+	}
+	return false
 }

@@ -48,7 +48,7 @@ type blocker struct {
 // unless a fault that has not been played changes that. If any instance can become ready, then one of them has
 // no blocker now, so the search needs no fixed point. It resumes at the last such instance.
 func (t *Tracker) IsComplete() bool {
-	return t.collapsedCount == 0 && t.areDeclaredInstancesComplete() && !t.hasDueReplacement() && !t.awaitsEvidence()
+	return t.collapsedCount == 0 && t.areDeclaredInstancesComplete() && !t.hasDueReplacement() && !t.awaitsEvidence() && !t.awaitsExcuse()
 }
 
 func (t *Tracker) areDeclaredInstancesComplete() bool {

@@ -77,23 +77,24 @@ func TestWindowEndsAnOverload(t *testing.T) {
 		curve                       func(ratio float64) float64
 		maxSeconds                  float64
 	}{
-		"passing probes":  {clients: herd, capacities: "db,40,1.5,60,false", maxSeconds: 330},
-		"failing probes":  {clients: herd, capacities: "db,40,1.5,60,true", maxSeconds: 330},
-		"no collapse":     {clients: herd, capacities: "db,40", maxSeconds: 330},
-		"one service":     {clients: formatClients("app", 1, 200, "depends_on: [db]"), capacities: "db,40,1.5,60,false", maxSeconds: 420},
-		"linear curve":    {clients: herd, capacities: "db,40,1.5", curve: func(ratio float64) float64 { return 1 / ratio }, maxSeconds: 330},
-		"step curve":      {clients: herd, capacities: "db,40", curve: func(float64) float64 { return 0.01 }, maxSeconds: 700},
-		"small capacity":  {clients: herd, capacities: "db,15,1.5", maxSeconds: 800},
-		"long recovery":   {clients: herd, capacities: "db,40,1.5,150,true", maxSeconds: 400},
-		"start_timeout":   {clients: formatClients("app", 10, 20, "depends_on: [db], start_timeout: 30s"), capacities: "db,40,1.5", maxSeconds: 400},
-		"max_attempts":    {clients: formatClients("app", 10, 20, "depends_on: [db], start_timeout: 25s, max_attempts: 2"), capacities: "db,40,1.5", maxSeconds: 480},
-		"groups":          {clients: herd + formatClients("quorum", 1, 3, "depends_on: [db], start_together: true"), capacities: "db,40,1.5", maxSeconds: 400},
-		"early failover":  {clients: herd, capacities: "db,40,1.5", faults: "{at: 40s, action: kill_leader}", maxSeconds: 330},
-		"failover drains": {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: kill_leader}", maxSeconds: 330},
-		"late failover":   {clients: herd, capacities: "db,40,1.5", faults: "{at: 190s, action: kill_leader}", maxSeconds: 330},
-		"lost quorum":     {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: kill_majority, for: 30s}", maxSeconds: 360},
-		"agent's restart": {clients: herd, capacities: "db,40,1.5", faults: "{at: 55s, action: kill_agent, machine: m2, for: 20s}", maxSeconds: 400},
-		"power cut":       {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: power_cut, for: 30s}", maxSeconds: 600},
+		"passing probes":    {clients: herd, capacities: "db,40,1.5,60,false", maxSeconds: 330},
+		"failing probes":    {clients: herd, capacities: "db,40,1.5,60,true", maxSeconds: 330},
+		"no collapse":       {clients: herd, capacities: "db,40", maxSeconds: 330},
+		"one service":       {clients: formatClients("app", 1, 200, "depends_on: [db]"), capacities: "db,40,1.5,60,false", maxSeconds: 420},
+		"linear curve":      {clients: herd, capacities: "db,40,1.5", curve: func(ratio float64) float64 { return 1 / ratio }, maxSeconds: 330},
+		"step curve":        {clients: herd, capacities: "db,40", curve: func(float64) float64 { return 0.01 }, maxSeconds: 700},
+		"small capacity":    {clients: herd, capacities: "db,15,1.5", maxSeconds: 800},
+		"long recovery":     {clients: herd, capacities: "db,40,1.5,150,true", maxSeconds: 400},
+		"start_timeout":     {clients: formatClients("app", 10, 20, "depends_on: [db], start_timeout: 30s"), capacities: "db,40,1.5", maxSeconds: 400},
+		"max_attempts":      {clients: formatClients("app", 10, 20, "depends_on: [db], start_timeout: 25s, max_attempts: 2"), capacities: "db,40,1.5", maxSeconds: 480},
+		"groups":            {clients: herd + formatClients("quorum", 1, 3, "depends_on: [db], start_together: true"), capacities: "db,40,1.5", maxSeconds: 400},
+		"early failover":    {clients: herd, capacities: "db,40,1.5", faults: "{at: 40s, action: kill_leader}", maxSeconds: 330},
+		"failover drains":   {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: kill_leader}", maxSeconds: 330},
+		"late failover":     {clients: herd, capacities: "db,40,1.5", faults: "{at: 190s, action: kill_leader}", maxSeconds: 330},
+		"lost quorum":       {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: kill_majority, for: 30s}", maxSeconds: 360},
+		"early lost quorum": {clients: herd, capacities: "db,40,1.5", faults: "{at: 20s, action: kill_majority, for: 30s}", maxSeconds: 400},
+		"agent's restart":   {clients: herd, capacities: "db,40,1.5", faults: "{at: 55s, action: kill_agent, machine: m2, for: 20s}", maxSeconds: 400},
+		"power cut":         {clients: herd, capacities: "db,40,1.5", faults: "{at: 100s, action: power_cut, for: 30s}", maxSeconds: 600},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := loadTables(t, overloadedServices+test.clients, tables{"capacities": test.capacities, "faults": test.faults})
@@ -136,12 +137,16 @@ func TestUnpreemptibleStartsRampUpAfterAnOverload(t *testing.T) {
 }
 
 func TestHealthyStartsGetNoWindow(t *testing.T) {
-	herd := formatClients("app", 1, 100, "depends_on: [db]")
+	herd, fastRows := formatClients("app", 1, 100, "depends_on: [db]"), ""
+	for index := range 30 {
+		fastRows += formatDurations(fmt.Sprint("fast-", index), 1, "1")
+	}
 	for name, test := range map[string]struct {
 		clients string
 		rows    tables
 	}{
 		"three times the estimate": {herd, tables{"durations": formatDurations("app-0", 100, "60")}},
+		"others are far faster":    {formatClients("fast", 30, 1, "priority: 1") + formatClients("app", 1, 100, "depends_on: [db]"), tables{"durations": fastRows + formatDurations("app-0", 100, "40")}},
 		"stragglers":               {herd, tables{"durations": formatDurations("app-0", 5, "900")}},
 		"replays within estimate":  {strings.Replace(herd, "20s", "10m", 1), tables{"durations": formatDurations("app-0", 60, "2")}},
 		"no dependency":            {formatClients("app", 1, 100, "priority: 1"), tables{"durations": formatDurations("app-0", 100, "900")}},
