@@ -55,9 +55,10 @@ type cohort struct {
 }
 
 type serviceProgress struct {
-	cohorts       []cohort // oldest first; each has a running start
-	baseline      float64  // the typical duration of a start, or 0 until half of a sample has finished
-	firstBaseline float64
+	cohorts         []cohort // oldest first; each has a running start
+	forgottenNumber uint32   // of the last cohort before forgetStarts
+	baseline        float64  // the typical duration of a start, or 0 until half of a sample has finished
+	firstBaseline   float64
 	// readyCount starts have taken readySeconds in all. They are the fastest, until there is a baseline.
 	readyCount       int32
 	readySeconds     float64
@@ -79,7 +80,7 @@ type serviceProgress struct {
 // outcomes counts the starts of a service since takeOutcomes. A start is either on time or late, once.
 type outcomes struct {
 	onTimeCount, workingCount int32
-	// score has 1 for each start in normal time, which falls to 0 at onTimeFactor times that, and -1 for each late or failed one.
+	// score has 1 for each start in normal time, which falls to 0 at onTimeFactor times that, and -1 for each late one.
 	score           float64
 	shortestSeconds float64 // of those that became ready, or 0
 }
@@ -161,9 +162,6 @@ func (l *lateness) leaveCohort(now clock.Instant, id region.InstanceID, end star
 			p.failureTime = left.grantTime
 		}
 		p.failureCount, p.lastFailureTime = p.failureCount+1, l.toSeconds(now)
-		if !left.isLate {
-			p.recent.score--
-		}
 		left.size--
 	default:
 		left.size--
@@ -256,7 +254,7 @@ func (p *serviceProgress) forgetDurations() {
 // forgetStarts stops timing the present starts of a service.
 func (l *lateness) forgetStarts(service region.ServiceID) {
 	p := &l.progress[service]
-	p.cohorts, p.failureCount, p.recent = nil, 0, outcomes{}
+	p.cohorts, p.forgottenNumber, p.failureCount, p.recent = nil, l.cohortCount, 0, outcomes{}
 	if p.baseline == 0 || p.firstSurprise >= maxWorkingSurprise {
 		p.forgetDurations()
 	}
@@ -348,11 +346,11 @@ func (l *lateness) measureDelay(now clock.Instant, service region.ServiceID) (wo
 		if median > 0 {
 			surprise = logNormal{median, baselineSigma}.computeSurprise(lateSeconds)
 		}
-		if p.readyCount == 0 {
-			surprise = min(surprise, l.estimateErrors.predictFirstStart(estimate, count).computeSurprise(lateSeconds))
-		} else if p.baseline == 0 {
-			surprise = min(surprise, l.estimateErrors.predictFirstStart(estimate, 1).computeSurprise(lateSeconds))
+		rivalCount := count
+		if p.readyCount > 0 && p.baseline == 0 {
+			rivalCount = 1
 		}
+		surprise = min(surprise, l.estimateErrors.predictFirstStart(estimate, rivalCount).computeSurprise(lateSeconds))
 		if isFailing && l.hasUsedAttempts(service) { // no further evidence can come
 			surprise = max(surprise, minStrongestSurprise)
 		}
@@ -392,6 +390,13 @@ func computeStragglerSurprise(count, size int32, ratio float64) float64 {
 	return surprise
 }
 
+// updateBaseline follows the end of a sampled start.
+func (s *Scheduler) updateBaseline(id region.ServiceID) {
+	if sample := &s.samples[id]; sample.finishedCount > 0 && sample.finishedCount >= len(sample.unfinished) {
+		s.lateness.setBaseline(id, s.predictDuration(id, 0).Seconds())
+	}
+}
+
 // observeStartEnd follows each change of a timed start or of its machine.
 func (s *Scheduler) observeStartEnd(now clock.Instant, id region.InstanceID, record ledger.Instance) {
 	switch {
@@ -402,6 +407,7 @@ func (s *Scheduler) observeStartEnd(now clock.Instant, id region.InstanceID, rec
 		s.lateness.leaveCohort(now, id, endedReady)
 	case record.Failures > s.instances[id].failures:
 		s.lateness.leaveCohort(now, id, endedFailed)
+		s.shrinkWindows(s.plan.Instances[id].Service)
 	default:
 		s.lateness.leaveCohort(now, id, endedInconclusively)
 	}

@@ -29,10 +29,12 @@ const (
 	minWitnessSurprise = 0.3
 	// Some service must have minStrongestSurprise. Many mild delays may be one error in all of their estimates, or a mild overload that only needs a smaller window.
 	minStrongestSurprise = 3
-	// minOverloadingCount is the smallest load that opens a window.
-	minOverloadingCount = 8
+	// minOverloadingCount is the smallest load that opens a window. One late service needs minSoleCount: a few replicas more likely replay their logs.
+	minOverloadingCount, minSoleCount = 8, 16
+	// One late service gets the window instead of its dependency if others have minBystanderShare of the load.
+	minBystanderShare = 0.1
 	// A dependency must fail its probes for probeAlarmSeconds, in which its dependents do not finish normally.
-	probeAlarmSeconds = 4
+	probeAlarmSeconds = 20
 	// A load counts as carried once it has lasted for about loadSmoothingSeconds.
 	loadSmoothingSeconds = 60
 )
@@ -50,10 +52,10 @@ type suspect struct {
 
 // tally sums the services of one review.
 type tally struct {
-	load, lateCount int32
-	surprise, gain  float64
-	maxSurprise     float64
-	hasWorked       bool
+	load, lateCount, lateServiceCount int32
+	surprise, gain                    float64
+	maxSurprise                       float64
+	hasWorked                         bool
 }
 
 // attribution finds the smallest cause that explains late starts.
@@ -70,7 +72,7 @@ func (a *attribution) getSuspect(key ledger.WindowKey) *suspect {
 	return &a.suspects[2*key.Service]
 }
 
-// listSuspects returns the keys of the windows that can bound a service. One without a dependency has none: its slow start is its own.
+// listSuspects returns the keys of the windows that can bound a service. The last is its own.
 func (s *trackedState) listSuspects(service region.ServiceID, keys []ledger.WindowKey) []ledger.WindowKey {
 	keys = keys[:0]
 	addDependency := func(id region.ServiceID) {
@@ -86,10 +88,7 @@ func (s *trackedState) listSuspects(service region.ServiceID, keys []ledger.Wind
 	for _, edge := range s.state.ListObservedDependencies(service) {
 		addDependency(edge.Dependency)
 	}
-	if len(keys) > 0 {
-		keys = append(keys, ledger.WindowKey{Service: service, IsOwn: true})
-	}
-	return keys
+	return append(keys, ledger.WindowKey{Service: service, IsOwn: true})
 }
 
 func (a *attribution) beginReview() { a.reviewNumber, a.reviewed = a.reviewNumber+1, a.reviewed[:0] }
@@ -104,7 +103,7 @@ func (a *attribution) addTally(key ledger.WindowKey, added tally) {
 		s.reviewNumber, s.tally = a.reviewNumber, tally{}
 		a.reviewed = append(a.reviewed, key)
 	}
-	s.tally = tally{s.load + added.load, s.lateCount + added.lateCount, s.surprise + added.surprise, s.gain + added.gain, max(s.maxSurprise, added.surprise), s.hasWorked || added.hasWorked}
+	s.tally = tally{s.load + added.load, s.lateCount + added.lateCount, s.lateServiceCount + added.lateServiceCount, s.surprise + added.surprise, s.gain + added.gain, max(s.maxSurprise, added.surprise), s.hasWorked || added.hasWorked}
 }
 
 func (s *suspect) update(elapsedSeconds float64) {
@@ -143,6 +142,8 @@ func (s *Scheduler) judgeSuspect(seconds float64, key ledger.WindowKey) verdict 
 		return acquitted
 	case suspected.probeAlarmTime > 0 && seconds-suspected.probeAlarmTime >= probeAlarmSeconds:
 		return verdict{key: key, margin: math.Inf(1), isProbeSignal: true}
+	case !isLimiting && suspected.lateServiceCount < 2 && suspected.lateCount < minSoleCount:
+		return acquitted
 	case suspected.maxSurprise < minStrongestSurprise:
 		return verdict{key: key, margin: math.Inf(-1), isLimiting: isLimiting}
 	}
@@ -192,9 +193,31 @@ func (s *Scheduler) findOverload(seconds, elapsedSeconds float64) (found verdict
 		return verdict{}, false
 	}
 	verdicts = slices.DeleteFunc(verdicts, func(judged verdict) bool { return judged.margin < bestMargin-tiedEvidence })
-	return slices.MinFunc(verdicts, func(a, b verdict) int {
+	return s.spareBystanders(slices.MinFunc(verdicts, func(a, b verdict) int {
 		return cmp.Compare(s.countMemberInstances(s.listMembers(a.key)), s.countMemberInstances(s.listMembers(b.key)))
-	}), true
+	})), true
+}
+
+// spareBystanders moves a new window from a dependency to the only late service, if a drain would harm others. That service
+// may be broken. If the dependency is overloaded after all, the others become late too.
+func (s *Scheduler) spareBystanders(found verdict) verdict {
+	suspected := s.windows.getSuspect(found.key)
+	if found.key.IsOwn || found.isProbeSignal || found.isLimiting || suspected.lateServiceCount != 1 {
+		return found
+	}
+	var witness region.ServiceID
+	var otherLoad, otherIdleCount int32
+	for _, id := range s.listMembers(found.key) {
+		if s.lateness.progress[id].delay.surprise >= minWitnessSurprise {
+			witness = id
+		} else {
+			otherLoad, otherIdleCount = otherLoad+s.services[id].getWindowLoad(), otherIdleCount+s.services[id].idleCount
+		}
+	}
+	if float64(otherLoad) >= minBystanderShare*float64(suspected.load) || s.lateness.progress[witness].delay.isFailing && otherLoad+otherIdleCount > 0 {
+		found.key = ledger.WindowKey{Service: witness, IsOwn: true}
+	}
+	return found
 }
 
 // describeOverload also returns the late members, unless failing probes are the evidence.

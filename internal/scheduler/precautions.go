@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/manifest"
@@ -21,12 +23,13 @@ const (
 
 func (w *window) isPrecaution() bool { return w.Overload.Signal == ledger.SignalPrecaution }
 
-// updatePrecautions keeps a window on each such service exactly while there is another window.
+// updatePrecautions keeps a window on each such service while there is another window. One late service may be merely
+// broken, so its window counts only once it is confirmed.
 func (s *Scheduler) updatePrecautions(now clock.Instant) {
 	hadPrecautions := s.windows.hasPrecautions
 	s.windows.hasPrecautions, s.windows.hasOverload = false, false
 	for _, w := range s.windows.open {
-		if !w.isPrecaution() {
+		if !w.isPrecaution() && (w.State == ledger.WindowConfirmed || w.Overload.ServiceCount != 1 || hadPrecautions) {
 			s.windows.hasPrecautions, s.windows.hasOverload = true, s.windows.hasOverload || w.State == ledger.WindowConfirmed
 		}
 	}
@@ -41,8 +44,10 @@ func (s *Scheduler) updatePrecautions(now clock.Instant) {
 		}
 		return
 	}
-	for !s.windows.hasPrecautions && len(s.windows.open) > 0 {
-		s.removeWindow(s.windows.open[0])
+	for _, w := range slices.Clone(s.windows.open) {
+		if w.isPrecaution() && !s.windows.hasPrecautions {
+			s.removeWindow(w)
+		}
 	}
 	if hadPrecautions || !s.windows.hasPrecautions {
 		return
@@ -57,7 +62,7 @@ func (s *Scheduler) updatePrecautions(now clock.Instant) {
 			continue
 		}
 		keys = s.listSuspects(id, keys)
-		if len(keys) == 0 || count < minPrecautionFactor*minPrecautionLimit || service.StartTogether != manifest.TogetherNone || s.windows.byKey[key] != nil {
+		if len(keys) == 1 || count < minPrecautionFactor*minPrecautionLimit || service.StartTogether != manifest.TogetherNone || s.windows.byKey[key] != nil {
 			continue
 		}
 		limit := max(minPrecautionLimit, count/divisor)

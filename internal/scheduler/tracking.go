@@ -143,6 +143,7 @@ func (s *Scheduler) observeInstance(now clock.Instant, id region.InstanceID) {
 	s.observeFailures(now, id, record)
 	if tracked.isSampled && (!isStarting || !s.state.ReadySet().IsConfirmed(s.plan.Instances[id].Machine)) {
 		s.endSample(id, record.Phase.IsReady())
+		s.updateBaseline(s.plan.Instances[id].Service)
 	}
 	wasHeld := tracked.isHeld
 	s.refreshCondition(id)

@@ -12,9 +12,8 @@ const (
 	// firstDrainTime is how long a collapsed dependency gets almost no load. Nothing shows when one that passes its probes has recovered.
 	firstDrainTime = 90 * time.Second
 	maxCutCount    = 4
-	// After a drain the limit is the load that caused it over one of these. Failing probes show a second collapse at once, so it costs less.
-	lateDivisor   = 6.0
-	probeDivisor  = 4.0
+	// After a drain the limit is the load that caused it over one of these.
+	firstDivisor  = 6.0
 	repeatDivisor = 3.0
 	// Each start moves the limit by a gain. The first makes it grow by half in the time of one start. The second
 	// applies above thresholdShare of a load that has been too much, and near a limit that has had to shrink.
@@ -57,7 +56,7 @@ func (w *window) getSize() int32 {
 
 // getDrainSize returns the number of starts that go on during a drain. They time their services without load.
 func (w *window) getDrainSize() int32 {
-	return int32(max(1, min(w.limit*w.share, math.Sqrt(float64(w.Overload.Load))/math.Pow(4, float64(w.CutCount)))))
+	return int32(max(1, min(w.limit*w.share, math.Sqrt(float64(w.Overload.Load))/2/math.Pow(4, float64(w.CutCount)))))
 }
 
 func (w *window) isFull() bool { return w.load >= w.getSize() }
@@ -68,12 +67,9 @@ func (w *window) isBinding(load int32) bool {
 
 // cut begins a drain, which has yet to get its Deadline. Starts have finished under carriedLoad, if not always on time.
 func (w *window) cut(overload ledger.Overload, carriedLoad float64) {
-	load, divisor := float64(overload.Load)/w.share, lateDivisor
-	switch {
-	case w.State != ledger.WindowRemoved:
+	load, divisor := float64(overload.Load)/w.share, firstDivisor
+	if w.State != ledger.WindowRemoved {
 		load, divisor = min(load, max(w.limit, w.peakLimit)), repeatDivisor
-	case overload.Signal == ledger.SignalFailingProbes:
-		divisor = probeDivisor
 	}
 	w.limit = max(1, load/divisor, min(load/2, math.Sqrt(load)), min(load/repeatDivisor, carriedLoad/w.share/2))
 	w.Limit = int(math.Round(w.limit))

@@ -109,16 +109,31 @@ func (s *Scheduler) advanceDrain(now clock.Instant, batch *ledger.Batch, w *serv
 	case !w.IsOwn && s.failsProbes(w.Service): // its dependents' gates are closed anyway
 		w.isChanged, w.Overload.Signal = w.isChanged || w.Overload.Signal != ledger.SignalFailingProbes, ledger.SignalFailingProbes
 		return
-	case ledgerTime < w.Deadline: // also if its probes pass: another dependency of the same starts may have collapsed too
-		return
 	case w.Overload.Signal == ledger.SignalFailingProbes:
 		w.isProven = true
+	case ledgerTime < w.Deadline:
+		return
 	case w.hasWorked:
 	case ledgerTime < w.Deadline+s.speed.ToClock(w.Overload.Age-w.getDrainTime()), hasResidue && ledgerTime < w.Deadline+maxResidueFactor*s.getTestTime(w):
 		return
 	}
+	s.timeSurvivors(now, w)
 	w.limit, w.residue = w.limit+float64(w.residue)/w.share, 0
 	w.setState(ledger.WindowTesting, ledgerTime+s.getTestTime(w))
+}
+
+// timeSurvivors ends a drain. The starts that it has not ended, as during a pause, can then be evidence again.
+func (s *Scheduler) timeSurvivors(now clock.Instant, w *serviceWindow) {
+	for _, service := range w.members {
+		if s.services[service].startingCount == s.lateness.progress[service].countTimed() {
+			continue
+		}
+		for _, id := range s.plan.Services[service].Instances {
+			if number := s.instances[id].cohort; number != 0 && number <= s.lateness.progress[service].forgottenNumber {
+				s.lateness.joinCohort(now, id, true)
+			}
+		}
+	}
 }
 
 // advanceTest confirms a window, or removes one that has not made any start faster.

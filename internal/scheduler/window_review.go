@@ -19,6 +19,8 @@ const (
 	// A service shows that its dependencies work if its starts finish at minWorkingRate of the normal rate.
 	// Even in a collapse a few of thousands do.
 	minWorkingRate = 0.25
+	// While over maxBacklogShare of the machines have a launch backlog, the age of a grant says nothing about a dependency.
+	maxBacklogShare = 0.05
 )
 
 // windowTally sums the members of a window in one review.
@@ -50,10 +52,11 @@ func (s *Scheduler) reviewWindows(now clock.Instant, batch *ledger.Batch) {
 	elapsedSeconds := min(s.speed.ToScenario(now.Sub(s.windows.lastReviewTime)), firstDrainTime).Seconds()
 	s.windows.lastReviewTime, s.windows.nextReviewTime = now, now.Add(max(s.speed.ToClock(windowReviewInterval), minPassInterval))
 	s.windows.beginReview()
+	areLaunchesLate := float64(s.backlogs.Count()) > maxBacklogShare*float64(len(s.plan.Machines))
 	var keys []ledger.WindowKey
 	for index := range s.lateness.busy.EachSet() {
 		keys = s.listSuspects(region.ServiceID(index), keys)
-		added := s.reviewService(now, region.ServiceID(index), elapsedSeconds)
+		added := s.reviewService(now, region.ServiceID(index), elapsedSeconds, areLaunchesLate)
 		for _, key := range keys {
 			s.windows.addTally(key, added)
 		}
@@ -75,12 +78,9 @@ func (s *Scheduler) reviewWindows(now clock.Instant, batch *ledger.Batch) {
 }
 
 // reviewService passes the outcomes of a service's starts to its windows, and returns its evidence about its dependencies.
-func (s *Scheduler) reviewService(now clock.Instant, id region.ServiceID, elapsedSeconds float64) tally {
+func (s *Scheduler) reviewService(now clock.Instant, id region.ServiceID, elapsedSeconds float64, areLaunchesLate bool) tally {
 	p, service := &s.lateness.progress[id], &s.services[id]
-	if sample := &s.samples[id]; sample.finishedCount > 0 && sample.finishedCount >= len(sample.unfinished) {
-		s.lateness.setBaseline(id, s.predictDuration(id, 0).Seconds())
-	}
-	if s.isDependencyMissing(id) {
+	if areLaunchesLate || s.isDependencyMissing(id) {
 		s.lateness.restartClocks(now, id)
 	}
 	recent, expectedSeconds := s.lateness.takeOutcomes(now, id), s.lateness.getExpectedSeconds(id)
@@ -101,7 +101,7 @@ func (s *Scheduler) reviewService(now clock.Instant, id region.ServiceID, elapse
 
 	added := tally{load: service.getWindowLoad() + s.lateness.countRetrying(id), surprise: p.delay.surprise}
 	if p.delay.surprise >= minWitnessSurprise {
-		added.lateCount = p.delay.count
+		added.lateCount, added.lateServiceCount = p.delay.count, 1
 	}
 	workingShare := min(1, float64(recent.workingCount)/(minWorkingRate*float64(max(1, added.load))*elapsedSeconds/expectedSeconds))
 	// A surprise counts once, although it varies as starts come and go.
@@ -110,9 +110,20 @@ func (s *Scheduler) reviewService(now clock.Instant, id region.ServiceID, elapse
 		p.countedSurprise = p.delay.surprise
 	}
 	if added.load == 0 {
+		p.delay = delay{}
 		s.lateness.busy.Clear(uint(id))
 	}
 	return added
+}
+
+// shrinkWindows follows a failed attempt at once. By the next review its retry would be running under the same load.
+func (s *Scheduler) shrinkWindows(id region.ServiceID) {
+	for _, w := range s.services[id].windows {
+		if w.State != ledger.WindowDraining && !s.isDependencyMissing(id) {
+			w.failedCount++
+			w.adjustLimit(-1, w.failedCount)
+		}
+	}
 }
 
 // isDependencyMissing reports whether the starts of a service may wait for a declared, observed or requested one.
@@ -146,7 +157,7 @@ func (s *Scheduler) advanceWindow(now clock.Instant, batch *ledger.Batch, w *ser
 	} else if w.State != ledger.WindowConfirmed {
 		s.advanceTest(now, batch, w)
 	}
-	w.windowTally = windowTally{}
+	w.windowTally, w.failedCount = windowTally{}, 0
 	s.needsPass = s.needsPass || wasFull && !w.isFull()
 }
 

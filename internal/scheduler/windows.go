@@ -32,6 +32,7 @@ type serviceWindow struct {
 	windowTally
 	members       []region.ServiceID
 	instanceCount int           // of the members
+	failedCount   int32         // of the attempts since the last review
 	progressTime  clock.Instant // when it last had room, or a start on time
 }
 

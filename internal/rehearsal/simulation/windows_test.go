@@ -115,9 +115,11 @@ func TestWindowBoundsOnlyTheSharedDependency(t *testing.T) {
 }
 
 func TestWindowBoundsAServiceWhoseOverloadedDependencyIsUndeclared(t *testing.T) {
-	clients := formatClients("app", 1, 200, "depends_on: [dns]") + formatClients("other", 1, 100, "depends_on: [dns], max_starts: 10")
-	rows := tables{"capacities": "db,40,1.5", "dependencies": "app-0,db,wait,none"}
-	runWithWindows(t, loadTables(t, overloadedServices+clients, rows)).expectRecovery(450, "app-0")
+	for _, keys := range []string{"depends_on: [dns]", "depends_on: [{service: db, kind: soft}]", "priority: 2"} {
+		clients := formatClients("app", 1, 200, keys) + formatClients("other", 1, 100, "depends_on: [dns], max_starts: 10")
+		rows := tables{"capacities": "db,40,1.5", "dependencies": "app-0,db,wait,none"}
+		runWithWindows(t, loadTables(t, overloadedServices+clients, rows)).expectRecovery(500, "app-0")
+	}
 }
 
 func TestNextRecoveryBeginsWithTheStoredWindow(t *testing.T) {
@@ -149,8 +151,8 @@ func TestHealthyStartsGetNoWindow(t *testing.T) {
 		"others are far faster":    {formatClients("fast", 30, 1, "priority: 1") + formatClients("app", 1, 100, "depends_on: [db]"), tables{"durations": fastRows + formatDurations("app-0", 100, "40")}},
 		"stragglers":               {herd, tables{"durations": formatDurations("app-0", 5, "900")}},
 		"replays within estimate":  {strings.Replace(herd, "20s", "10m", 1), tables{"durations": formatDurations("app-0", 60, "2")}},
-		"no dependency":            {formatClients("app", 1, 100, "priority: 1"), tables{"durations": formatDurations("app-0", 100, "900")}},
-		"small service":            {formatClients("app", 1, 7, "depends_on: [db]"), tables{"durations": formatDurations("app-0", 7, "900")}},
+		"pause of the dependency":  {strings.Replace(herd, "20s", "2m", 1), tables{"faults": "{at: 20s, action: hang_instance, service: db, for: 30s}"}},
+		"small service":            {formatClients("app", 1, 15, "depends_on: [db]"), tables{"durations": formatDurations("app-0", 15, "900")}},
 		"isolated machine":         {herd, tables{"faults": "{at: 15s, action: isolate, machine: m2, for: 300s}"}},
 		"no leader":                {herd, tables{"faults": "{at: 15s, action: kill_majority, for: 300s}"}},
 		"lost dependency":          {herd, tables{"faults": "{at: 15s, action: power_cut, machine: m1, for: 300s}"}},
@@ -192,4 +194,26 @@ func TestBrokenServiceDelaysOtherDependentsForABoundedTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBrokenServiceLeavesRunningStartsOfOthersAlone(t *testing.T) {
+	for name, row := range map[string]string{"hangs": "never", "crashes": "5,always"} {
+		t.Run(name, func(t *testing.T) {
+			clients := formatClients("broken", 1, 20, "depends_on: [db]") + strings.Replace(formatClients("app", 1, 20, "depends_on: [db]"), "20s", "400s", 1)
+			run := runWithWindows(t, loadTables(t, overloadedServices+clients, tables{"durations": formatDurations("broken-0", 20, row)}))
+			for index := range 20 {
+				run.expectTimes(fmt.Sprint("ready app-0/", index), 410)
+			}
+		})
+	}
+}
+
+// No preemption may end a oneshot, and nothing bounds those of the region's first overload.
+func TestKnownStallInACollapseUnderOneshots(t *testing.T) {
+	config := loadTables(t, overloadedServices+formatClients("job", 1, 200, "depends_on: [db], type: oneshot"), tables{"capacities": "db,40,1.5"})
+	config.TimeLimit = 90 * time.Minute
+	if result, err := Run(t.Context(), config); err != nil && len(result.Collapses) == 1 && result.Violations == 0 {
+		t.Skipf("known stall: %v", err)
+	}
+	t.Error("the collapse has ended; remove it from the README's known issues")
 }
