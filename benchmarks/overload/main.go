@@ -25,7 +25,6 @@ import (
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/simulation"
 	"lumen.example/lumen.git/internal/rehearsal/workload"
-	"lumen.example/lumen.git/internal/scheduler"
 	"lumen.example/lumen.git/internal/server/coordinator"
 )
 
@@ -47,7 +46,6 @@ var (
 	cacheDirectory = flag.String("cache", "", "an existing directory for the results of the references")
 	isVerbose      = flag.Bool("verbose", false, "log each capacity, collapse and change of a window")
 	disabled       ledger.Inferences
-	design         scheduler.WindowDesign
 )
 
 // outcome has 0 for a time that was not reached.
@@ -59,7 +57,6 @@ type outcome struct {
 func simulate(declared *manifest.Manifest, actual *scenario.Scenario, disabled ledger.Inferences, powerOnTime time.Duration) (measured outcome) {
 	config := simulation.NewConfig(declared, actual)
 	config.Coordinator.Scheduler.DisabledInferences, config.TimeLimit = disabled, powerOnTime+recoveryTimeLimit
-	config.Coordinator.Scheduler.WindowDesign = design
 	config.ObserveEntry = func(now clock.Instant, _ *coordinator.Coordinator, changes *ledger.Changes) {
 		for _, w := range changes.Windows {
 			if *isVerbose {
@@ -143,9 +140,6 @@ func measureRegion(variant, profile string, seed uint64) error {
 
 func main() {
 	flag.Var(&disabled, "disable-inference", "as for lumen simulate")
-	flag.BoolVar(&design.IsNeverCautious, "never-cautious", false, "see scheduler.WindowDesign")
-	flag.BoolVar(&design.IsAlwaysCautious, "always-cautious", false, "see scheduler.WindowDesign")
-	flag.IntVar(&design.StartsPerInstance, "starts-per-instance", 0, "see scheduler.WindowDesign")
 	flag.Parse()
 	log.SetFlags(0)
 	fmt.Println("variant,profile,seed,seconds,reference_seconds,ratio,priority0_ratio,collapses,longest_collapse_seconds,preemptions,reference_preemptions,second_ratio,second_collapses")

@@ -33,17 +33,6 @@ func (s *Scheduler) updatePrecautions(now clock.Instant) {
 			s.windows.hasPrecautions, s.windows.hasOverload = true, s.windows.hasOverload || w.State == ledger.WindowConfirmed
 		}
 	}
-	design := s.windows.design
-	s.windows.hasPrecautions = (s.windows.hasPrecautions || design.IsAlwaysCautious || design.StartsPerInstance > 0) && !design.IsNeverCautious
-	if design.IsNeverCautious {
-		return
-	}
-	if design.StartsPerInstance > 0 {
-		if !hadPrecautions {
-			s.beginSlowStart(now)
-		}
-		return
-	}
 	for _, w := range slices.Clone(s.windows.open) {
 		if w.isPrecaution() && !s.windows.hasPrecautions {
 			s.removeWindow(w)

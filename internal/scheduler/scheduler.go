@@ -26,8 +26,6 @@ type Config struct {
 	IsUntimed bool
 	// DisabledInferences stay off whatever the ledger says. A rehearsal sets them to get a reference.
 	DisabledInferences ledger.Inferences
-	// WindowDesign selects a rejected design for comparison (journal/windows.md).
-	WindowDesign WindowDesign
 }
 
 // Scheduler combines its parts into passes. The embedded parts share one trackedState, and use neither
@@ -73,7 +71,7 @@ func New(now clock.Instant, state *ledger.State, config Config) *Scheduler {
 		retries:    retries{resets: newFailureResets()},
 		replacer:   newReplacer(state),
 		lateness:   newLateness(now, tracked),
-		windows:    newWindows(compiled, config.WindowDesign),
+		windows:    newWindows(compiled),
 		needsPass:  true,
 		observed:   newObservation(state),
 		preemption: newPreemption(state),

@@ -14,7 +14,6 @@ import (
 // Invariant: a window only withholds or preempts grants. It permits none that the ledger would refuse.
 type windows struct {
 	attribution
-	design   WindowDesign
 	open     []*serviceWindow // by ascending key
 	byKey    map[ledger.WindowKey]*serviceWindow
 	removals []ledger.Window // yet to be stored
@@ -36,8 +35,8 @@ type serviceWindow struct {
 	progressTime  clock.Instant // when it last had room, or a start on time
 }
 
-func newWindows(compiled *plan.Plan, design WindowDesign) windows {
-	return windows{design: design, attribution: attribution{suspects: make([]suspect, 2*len(compiled.Services))}, byKey: map[ledger.WindowKey]*serviceWindow{}}
+func newWindows(compiled *plan.Plan) windows {
+	return windows{attribution: attribution{suspects: make([]suspect, 2*len(compiled.Services))}, byKey: map[ledger.WindowKey]*serviceWindow{}}
 }
 
 // observeWindows precedes the other changes of an entry.
