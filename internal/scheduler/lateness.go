@@ -371,7 +371,8 @@ func (l *lateness) measureDelay(now clock.Instant, service region.ServiceID) (wo
 			nextCount = count + count/2
 		}
 	}
-	if failedCount := min(p.failureCount, l.services[service].idleCount+l.services[service].startingCount); failedCount > 0 {
+	// A service that declares no dependency, and keeps failing, is far more likely broken.
+	if failedCount := min(p.failureCount, l.services[service].idleCount+l.services[service].startingCount); failedCount > 0 && len(l.plan.Services[service].Dependencies) > 0 {
 		consider(failedCount, failedCount, l.measureFailures(now, service), true)
 	}
 	return worst
