@@ -4,6 +4,7 @@ import (
 	"lumen.example/lumen.git/internal/base/clock"
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 )
 
 // takePreemptions returns the grants that the ledger has newly preempted, for certain or as advice.
@@ -11,8 +12,11 @@ func (c *Core) takePreemptions(now clock.Instant) (victims, advised []region.Gra
 	if c.registration == 0 {
 		return nil, nil
 	}
-	return c.takeVictims(now, c.assignment.Preemptions, history.PreemptionDetail, func(local *localGrant) *region.Generation { return &local.preemptedGeneration }),
-		c.takeVictims(now, c.assignment.Advisories, history.DetailAdvisoryPreemption, func(local *localGrant) *region.Generation { return &local.advisedGeneration })
+	victims = c.takeVictims(now, c.assignment.Preemptions, history.PreemptionDetail, func(local *localGrant) *region.Generation { return &local.preemptedGeneration })
+	if c.GetOwner() == ledger.OwnerScheduler { // the order precedes the handover, after which nothing would start the daemon again
+		return victims, nil
+	}
+	return victims, c.takeVictims(now, c.assignment.Advisories, history.DetailAdvisoryPreemption, func(local *localGrant) *region.Generation { return &local.advisedGeneration })
 }
 
 // takeVictims omits the orders that have been output, and those of grants that have become ready: their report withdraws the order.

@@ -1,6 +1,10 @@
 package agent
 
-import "testing"
+import (
+	"testing"
+
+	"lumen.example/lumen.git/internal/ledger"
+)
 
 // The supervisor may decline the advice, and must then still get the preemption of the same start.
 func TestEachKindOfPreemptionIsOutputOnce(t *testing.T) {
@@ -14,5 +18,16 @@ func TestEachKindOfPreemptionIsOutputOnce(t *testing.T) {
 		if output := a.expectLaunches(update); len(output.Advisories) != expected.advisoryCount || len(output.Preemptions) != expected.preemptionCount {
 			t.Errorf("update %d gave the advisories %v and the preemptions %v, expected %+v", step, output.Advisories, output.Preemptions, expected)
 		}
+	}
+}
+
+// The agent was absent between the order and the handover, after which Lumen would not start the daemon again.
+func TestAdvisoryPreemptionDoesNotOutlastAHandover(t *testing.T) {
+	a := newTestAgent(t)
+	grants := a.expectLaunches(a.buildUpdate(1), 1).Launches
+	update := a.buildUpdate(1)
+	update.Assignments[0].Advisories, update.Assignments[0].Owner = grants, ledger.OwnerScheduler
+	if output := a.expectLaunches(update); len(output.Advisories) > 0 {
+		t.Errorf("the advisories after a handover are %v, expected none", output.Advisories)
 	}
 }

@@ -45,3 +45,28 @@ func (a *attempt) awaitPreemptedExit(ctx context.Context, r record) {
 		clock.Sleep(ctx, r.PreemptedAt.Add(a.spec.StopTimeout).Sub(clock.Now()))
 	}
 }
+
+// probeSurvivors calls onPassed if the processes that outlast an advisory preemption finish the start. Without their main process
+// they cannot be ready, so they would hold the grant permanently. It returns the function that ends the probes.
+func (a *attempt) probeSurvivors(ctx context.Context, onPassed func()) (stop func()) {
+	if !a.record.isPreempted() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	probes := a.startProbing(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case v := <-probes.verdicts:
+				if v.failure == nil {
+					onPassed()
+				}
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		probes.stop()
+	}
+}

@@ -47,6 +47,27 @@ func TestAdvisoryPreemptionSendsNoSIGKILLToADescendant(t *testing.T) {
 	m.expectPhases(region.PhaseReturned)
 }
 
+// The shell dies at once. Its server ignores the signal and finishes its start, but cannot be ready without a main process.
+func TestDescendantThatOutlastsAnAdvisoryPreemptionIsStoppedOnceItPassesTheProbe(t *testing.T) {
+	t.Parallel()
+	for _, restartsAgent := range []bool{false, true} {
+		spec := newShellSpec(`sh -c 'trap "echo >signaled" TERM; echo $$ >pid; while :; do sleep 0.05; done' & wait`)
+		spec.StopTimeout = 50 * time.Millisecond
+		m := launchOne(t, spec)
+		descendant := m.openPIDFile("pid")
+		m.AdvisePreemption(firstGrant)
+		m.readFile("signaled")
+		time.Sleep(300 * time.Millisecond)
+		if restartsAgent {
+			m.reopenExpecting(region.PhaseStarting)
+		}
+		expectExited(t, false, descendant)
+		m.createFile("ready")
+		m.expectPhases(region.PhaseReturned)
+		expectExited(t, true, descendant)
+	}
+}
+
 func TestExitAfterAnAdvisoryPreemptionIsNoFailureForTheNextAgent(t *testing.T) {
 	t.Parallel()
 	m := launchOne(t, newShellSpec(`trap "echo >signaled" TERM; echo $$ >pid; while [ ! -e saved ]; do sleep 0.05; done`))

@@ -38,7 +38,7 @@ func (a *attempt) acceptPreemption() {
 }
 
 // terminateTree ends the processes of the attempt. With a KillAt of clock.Never it only sends SIGTERM,
-// until a stop order or start_timeout begins the stop_timeout.
+// until a stop order, start_timeout or probeSurvivors begins the stop_timeout.
 func (a *attempt) terminateTree(ctx context.Context) error {
 	killAt := cmp.Or(a.record.CleanupKillAt, a.record.KillAt, clock.Now().Add(a.spec.StopTimeout))
 	getKillTime := func() clock.Instant {
@@ -82,7 +82,9 @@ func (a *attempt) terminateTree(ctx context.Context) error {
 			case <-untilStopOrder.Done():
 			}
 		}()
-		if err := terminate(untilStopOrder); err == nil || ctx.Err() != nil {
+		stopProbes := a.probeSurvivors(untilStopOrder, cancel)
+		err := terminate(untilStopOrder)
+		if stopProbes(); err == nil || ctx.Err() != nil {
 			return err
 		}
 		killAt, a.record.SignaledAt = clock.Now().Add(a.spec.StopTimeout), 0 // it may have ignored the SIGTERM of the preemption
