@@ -14,7 +14,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"lumen.example/lumen.git/internal/agent/probe"
+	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/manifest/podprobe"
 	"lumen.example/lumen.git/internal/network/transport"
 )
 
@@ -44,14 +46,17 @@ func (s *Supervisor) FindSocketOwner(client, server net.Addr, suspects []region.
 			return region.Grant{}, nil
 		}
 		getPath := sync.OnceValue(func() string { return findCgroupPath(socket.cgroupID) })
-		if owner = s.findCgroupOwner(records, getPath); owner == (region.Grant{}) {
-			owner = s.findHolder(records, socket.inode, suspects)
+		// A task may be in the cgroup of its supervisor.
+		isTask := func(r record) bool { return r.Caller.ID != "" && r.PID != 0 }
+		if owner = s.findCgroupOwner(records, getPath); owner == (region.Grant{}) || slices.ContainsFunc(records, isTask) {
+			owner = cmp.Or(s.findHolder(records, socket.inode, suspects), owner)
 		}
 		hasCgroup = owner != region.Grant{} || getPath() != ""
-	} else if index := slices.IndexFunc(records, func(r record) bool { return r.Caller.Address == address }); index >= 0 {
-		if r := records[index]; cmp.Or(r.Caller.Port, s.getAttempt(r).spec.Port) != dnsPort {
-			owner = r.getGrant()
+	} else if callers := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.Caller.Address != address }); len(callers) > 0 {
+		if r := callers[0]; len(callers) == 1 && !s.mayServeDNS(r) {
+			return r.getGrant(), nil
 		}
+		return region.Grant{}, slices.DeleteFunc(column.Map(callers, record.getGrant), func(grant region.Grant) bool { return !slices.Contains(suspects, grant) })
 	} else {
 		owner = s.findNamespaceOwner(records, endpoints, suspects)
 	}
@@ -61,6 +66,11 @@ func (s *Supervisor) FindSocketOwner(client, server net.Addr, suspects []region.
 		}
 	}
 	return owner, candidates
+}
+
+// mayServeDNS reports whether a caller with its own address declares dnsPort.
+func (s *Supervisor) mayServeDNS(r record) bool {
+	return cmp.Or(r.Caller.Port, s.getAttempt(r).spec.Port) == dnsPort || podprobe.HasContainerPort(r.Caller.Probes, dnsPort)
 }
 
 // getAttempt returns that of a saved record, or its successor.
@@ -100,7 +110,7 @@ func (s *Supervisor) listOpenRecords(suspects []region.Grant) []record {
 // listInstanceProcesses yields the main processes of records with their descendants, and then the orphans and probes, which are children of the agent.
 func (s *Supervisor) listInstanceProcesses(records []record) iter.Seq2[int, region.Grant] {
 	return func(yield func(int, region.Grant) bool) {
-		isVisited := map[int]bool{0: true}
+		isVisited := map[int]bool{}
 		var visitTree func(pid int, grant region.Grant) bool
 		visitTree = func(pid int, grant region.Grant) bool {
 			if isVisited[pid] {
@@ -114,7 +124,7 @@ func (s *Supervisor) listInstanceProcesses(records []record) iter.Seq2[int, regi
 			return !slices.ContainsFunc(descendants, func(child int) bool { return !visitTree(child, grant) })
 		}
 		for _, r := range records {
-			if !visitTree(r.PID, r.getGrant()) {
+			if r.PID != 0 && !(Process{r.PID, r.StartTicks}).hasExited() && !visitTree(r.PID, r.getGrant()) {
 				return
 			}
 		}

@@ -129,7 +129,7 @@ func TestReadyInstanceThatServesDNSOwnsNoLookup(t *testing.T) {
 	client, err := net.Dial("udp", listener.LocalAddr().String())
 	requireSuccess(t, err)
 	defer client.Close()
-	m, records := newTestMachine(t), []record{{Generation: firstGrant.Generation, PID: os.Getpid()}}
+	m, records := newTestMachine(t), []record{buildOwnRecord(t)}
 	m.reopen()
 	inode := diagnoseClient(clientEndpoints{isUDP: true, client: convertAddress(client.LocalAddr()), server: convertAddress(listener.LocalAddr())}).inode
 	if starting, ready := m.findHolder(records, inode, []region.Grant{firstGrant}), m.findHolder(records, inode, nil); starting != firstGrant || ready != (region.Grant{}) {
@@ -174,6 +174,72 @@ func TestSocketOwnerOfACallerIsFoundByItsAddressOrCgroup(t *testing.T) {
 			t.Errorf("the owner of cgroup %q is %v, expected %v", path, actual, expected)
 		}
 	}
+}
+
+// buildOwnRecord returns one of firstGrant whose main process is the test.
+func buildOwnRecord(t *testing.T) record {
+	return record{Generation: firstGrant.Generation, PID: os.Getpid(), StartTicks: identifyProcess(t, os.Getpid()).StartTicks}
+}
+
+// The command of an external instance exits long before its grant closes.
+func TestProcessWithAReusedPIDOwnsNoLookup(t *testing.T) {
+	m, r := newTestMachine(t), buildOwnRecord(t)
+	m.reopen()
+	r.StartTicks--
+	for pid := range m.listInstanceProcesses([]record{r}) {
+		t.Errorf("process %d belongs to a grant whose main process began at another time", pid)
+	}
+}
+
+// grantCallers gives instance i of a new machine callers[i], and returns the grants.
+func grantCallers(t *testing.T, callers ...*Caller) (m *testMachine, grants []region.Grant) {
+	m = newTestMachine(t, slices.Repeat([]Spec{newPodSpec(0)}, len(callers))...)
+	m.reopen()
+	for id, caller := range callers {
+		released := newLatch()
+		caller.Release = func() error { released.set(); return nil }
+		grants = append(grants, region.Grant{Instance: region.InstanceID(id), Generation: 1})
+		m.LaunchForCaller(grants[id], caller)
+		waitUntil(t, "the release", func() bool { return hasFired(released) })
+	}
+	return m, grants
+}
+
+func TestAddressOfTwoCallersIdentifiesNeither(t *testing.T) {
+	address := netip.MustParseAddr("192.0.2.7")
+	m, grants := grantCallers(t, &Caller{CallerRecord: CallerRecord{ID: "a", Address: address}}, &Caller{CallerRecord: CallerRecord{ID: "b", Address: address}})
+	client, server := &net.TCPAddr{IP: address.AsSlice(), Port: 40000}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7480}
+	if owner, candidates := m.FindSocketOwner(client, server, grants[:1]); owner != (region.Grant{}) || !slices.Equal(candidates, grants[:1]) {
+		t.Errorf("FindSocketOwner() = %v, %v; expected no owner and the candidates %v", owner, candidates, grants[:1])
+	}
+}
+
+// The pods of a cluster's DNS have no host port, so neither the call nor the plan names port 53.
+func TestPodThatServesDNSOwnsNoLookup(t *testing.T) {
+	server := &net.UDPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7453}
+	for port, isOwner := range map[int]bool{dnsPort: false, 8053: true} {
+		probes := fmt.Sprintf(`{"containers": [{"ports": [{"containerPort": 8080}, {"containerPort": %d, "protocol": "UDP"}]}]}`, port)
+		m, grants := grantCallers(t, &Caller{CallerRecord: CallerRecord{ID: "coredns", Address: netip.MustParseAddr("192.0.2.7"), Probes: probes}})
+		if owner, _ := m.FindSocketOwner(&net.UDPAddr{IP: net.IPv4(192, 0, 2, 7), Port: 40000}, server, grants); (owner == grants[0]) != isOwner {
+			t.Errorf("the owner of a query from a pod with UDP port %d is %v", port, owner)
+		}
+	}
+}
+
+// A supervisor that is a unit or a pod has its tasks in its own cgroup.
+func TestTaskOwnsItsSocketInTheCgroupOfAnotherInstance(t *testing.T) {
+	ownCgroup := findCgroupPath(getOwnCgroupID())
+	if ownCgroup == "" {
+		t.Skip("the host has no cgroups of version 2, or this process may not open their handles")
+	}
+	endpoint := listenForClients(t, "tcp", "127.0.0.1")
+	command := exec.Command("sh", "-c", "exec "+endpoint.formatClient())
+	requireSuccess(t, command.Start())
+	t.Cleanup(func() { _ = command.Process.Kill() })
+	client, task := endpoint.acceptClient(), &Caller{CallerRecord: CallerRecord{ID: "task"}}
+	requireSuccess(t, task.TrackProcess(command.Process.Pid))
+	m, grants := grantCallers(t, &Caller{CallerRecord: CallerRecord{ID: "supervisor", Cgroup: PodCgroup(ownCgroup)}}, task)
+	m.expectOwner(client, endpoint.address, grants[1], grants...)
 }
 
 func TestCgroupOfASocketIsThatOfItsProcess(t *testing.T) {

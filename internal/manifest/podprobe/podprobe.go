@@ -97,6 +97,14 @@ func Parse(encoded string, address netip.Addr) (manifest.Probe, error) {
 	return probe, nil
 }
 
+// HasContainerPort reports whether a container of an encoded Pod declares port, with any protocol.
+func HasContainerPort(encoded string, port uint16) bool {
+	var pod Pod
+	return json.Unmarshal([]byte(encoded), &pod) == nil && slices.ContainsFunc(pod.Containers, func(c Container) bool {
+		return slices.ContainsFunc(c.Ports, func(declared declaredPort) bool { return declared.ContainerPort == port })
+	})
+}
+
 // KeepPort is the findProbedPort of a pod that is probed at its own address.
 func KeepPort(containerPort uint16) uint16 { return containerPort }
 
