@@ -64,17 +64,25 @@ func mapProbePorts(service *Service, merged *mergedService) {
 		declaredPort = service.Instances[0].Port
 	}
 	hasSeveralPorts := slices.ContainsFunc(service.Instances, func(instance Instance) bool { return instance.Port != declaredPort })
-	if probe.Port != 0 || !probe.UsesPort() || hasSeveralPorts {
-		return
-	}
-	probe.Port = selectMappedPort(placements, func(pod Placement) (from, to uint16) {
-		if declaredPort != 0 && pod.CallerPorts.FitsPort(declaredPort) {
-			pod.Port = declaredPort
+	setContainerPort := func(probe *Probe) {
+		if probe.Port != 0 || !probe.UsesPort() || hasSeveralPorts {
+			return
 		}
-		return pod.Port, pod.PortMappings.findContainerPort(pod.Port)
-	})
-	if probe.Port != 0 && probe.Kind == ProbeDefault {
-		probe.Kind = ProbeTCP
+		probe.Port = selectMappedPort(placements, func(pod Placement) (from, to uint16) {
+			if declaredPort != 0 && pod.CallerPorts.FitsPort(declaredPort) {
+				pod.Port = declaredPort
+			}
+			return pod.Port, pod.PortMappings.findContainerPort(pod.Port)
+		})
+		if probe.Port != 0 && probe.Kind == ProbeDefault {
+			probe.Kind = ProbeTCP
+		}
+	}
+	setContainerPort(probe)
+	probe.Revisions = maps.Clone(probe.Revisions)
+	for name, revision := range probe.Revisions {
+		setContainerPort(&revision)
+		probe.Revisions[name] = revision
 	}
 }
 

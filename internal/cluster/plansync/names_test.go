@@ -49,6 +49,31 @@ func TestServiceFollowsTheNamesakeThatRemains(t *testing.T) {
 	r.expectPlan("n1@a n2@b db(40 n1) web(1 n2)")
 }
 
+// A pod passes the kind that its controller had at its admission, and gets no instance of a service with another owner_kind.
+func TestServiceFitsTheKindThatEachOfItsPodsPasses(t *testing.T) {
+	const controller = `{"kind": "PodSet", "name": "store", "controller": true}`
+	type pod struct{ name, owner, passedKind string }
+	for name, test := range map[string]struct {
+		pods     []pod
+		expected string
+	}{
+		"created by its controller":   {[]pod{{"store-0", controller, "PodSet"}, {"store-1", controller, ""}}, "PodSet"},
+		"adopted from another kind":   {[]pod{{"store-0", controller, "StatefulSet"}, {"store-1", controller, "PodSet"}}, ""},
+		"orphan beside another kind":  {[]pod{{"store-0", "", "StatefulSet"}, {"store-1", controller, "PodSet"}}, ""},
+		"owner that is no controller": {[]pod{{"store", `{"kind": "Store", "name": "store"}`, "Pod"}}, ""},
+	} {
+		r := newShopRegion(t, "")
+		for _, member := range test.pods {
+			r.PutItem(convertObject(kubernetes.KindPod, fmt.Sprintf(`{"metadata": {"name": %q, "ownerReferences": [%s]}, "spec": {"nodeName": "n1", "initContainers": [
+				{"name": "lumen-wait", "command": ["lumend", "wait", "--address=10.1.0.1", "store"], "env": [{"name": "LUMEN_OWNER_KIND", "value": %q}]}]}}`,
+				member.name, member.owner, member.passedKind)))
+		}
+		if actual := r.buildService("store"); actual.OwnerKind != test.expected || len(actual.Instances) != len(test.pods) {
+			t.Errorf("%s: owner_kind = %q with %d instances, expected %q with %d", name, actual.OwnerKind, len(actual.Instances), test.expected, len(test.pods))
+		}
+	}
+}
+
 func TestNewNamesakesAreLeftOut(t *testing.T) {
 	r := newShopRegion(t, "")
 	r.PutItem(buildPod("mail", 1, "n1"))

@@ -41,13 +41,14 @@ func TestProbeHasThePortOfTheProbedAddress(t *testing.T) {
 func TestBaseProbeKeepsTheContainerPortWhileThePodIsPending(t *testing.T) {
 	const ports = `[{"containerPort": 8080, "hostPort": 8001}]`
 	r := newShopRegion(t, "")
-	r.base += "services: [{name: store, probe: {tcp: true}}, {name: web, depends_on: [store]}]"
+	r.base += "services: [{name: store, probe: {tcp: true, revisions: {r1: {http: /up}}}}, {name: web, depends_on: [store]}]"
 	kind, item := buildServingPod("ReplicaSet", "store", "n1", ports)
 	r.PutItem(kind, item)
 	r.expectPlan("")
 	r.DeleteItem(kind, item)
 	r.PutItem(buildServingPod("ReplicaSet", "store", "", ports))
-	inputtest.CheckEqual(t, uint16(8080), r.buildService("store").Launch.Probe.Port)
+	probe := r.buildService("store").Launch.Probe
+	inputtest.CheckEqual(t, []uint16{8080, 8080}, []uint16{probe.Port, probe.Revisions["r1"].Port})
 }
 
 func TestBaseProbeGetsTheContainerPortOfItsInstance(t *testing.T) {

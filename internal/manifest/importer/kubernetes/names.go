@@ -16,7 +16,8 @@ import (
 
 // getOwnerKind returns what the admission policy passes for its pods, or "" if that may differ among them.
 func (w *workload) getOwnerKind() string {
-	if w.isStatic || w.kind == annotatedKind || w.kind == calledKind || !input.IsValidName(w.kind) {
+	hasOtherKind := slices.ContainsFunc(w.callerKinds, func(kind string) bool { return kind != "" && kind != w.kind })
+	if hasOtherKind || w.isStatic || w.kind == annotatedKind || w.kind == calledKind || !input.IsValidName(w.kind) {
 		return ""
 	}
 	return w.kind

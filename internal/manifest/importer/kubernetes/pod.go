@@ -47,6 +47,7 @@ type podTemplate struct {
 	hasOrdinals bool
 	// isCaller means that it has the init container of the admission policy.
 	isCaller     bool
+	callerKind   string             // its manifest.OwnerKindVariable, which an adoption by another controller does not change
 	callerPorts  manifest.HostPorts // as in manifest.Placement
 	portMappings manifest.PortMappings
 	// replace does not consider the pod's claims.
@@ -140,7 +141,7 @@ func (o Options) convertPod(object *Object, position input.Position) pod {
 		template: unique.Make(podTemplate{
 			workloadKey: key, file: cmp.Or(position.File, "workload "+key.namespace+"/"+key.name), annotations: object.Metadata.Annotations,
 			probe: translateProbe(object, findProbedPort), passesProbe: findWaitVariable(object, manifest.PodProbesVariable) != "", isCaller: findCalledService(object) != "", callerPorts: findCallerPorts(object),
-			portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
+			callerKind: findWaitVariable(object, manifest.OwnerKindVariable), portMappings: portMappings, isStatic: isStatic, hasOrdinals: controller.Kind == statefulSetKind, replace: replace,
 		}),
 		machine: unique.Make(object.Spec.NodeName), claims: unique.Make(strings.Join(claims, " ")),
 		creationTime: uint32(max(0, object.Metadata.CreationTimestamp.Unix())), line: int32(position.Line), port: selectPort(object),

@@ -65,6 +65,7 @@ type workload struct {
 	lastOrdinal  int
 	pendingCount int
 	claims       []claimName
+	callerKinds  []string // of all pods
 	position     input.Position
 	// otherProbeCount is the number of placed pods that declare another probe than the one that they get.
 	otherProbeCount int
@@ -107,6 +108,9 @@ func (s *podSet) getSummary() *workload {
 	found := &workload{podTemplate: newest.template.Value(), labels: s.labels, pods: s.sorted, placements: make([]manifest.Placement, 0, s.count)}
 	found.position = input.Position{File: found.file, Line: int(newest.line)}
 	for _, member := range s.sorted {
+		if kind := member.template.Value().callerKind; !slices.Contains(found.callerKinds, kind) {
+			found.callerKinds = append(found.callerKinds, kind)
+		}
 		switch member.state {
 		case podPending:
 			found.pendingCount++
@@ -174,6 +178,6 @@ func compareRecency(a, b pod) int {
 func (w *workload) mergePods(other *workload) {
 	w.placements, w.claims = slices.Concat(w.placements, other.placements), slices.Concat(w.claims, other.claims)
 	w.pendingCount, w.replace = w.pendingCount+other.pendingCount, selectStricter(w.replace, other.replace)
-	w.pods = slices.Concat(w.pods, other.pods)
+	w.pods, w.callerKinds = slices.Concat(w.pods, other.pods), slices.Concat(w.callerKinds, other.callerKinds)
 	w.selectProbe()
 }
