@@ -15,9 +15,9 @@ import (
 func TestSyncChangeFreesIdleWattsOfASilentRemovedMachine(t *testing.T) {
 	const services, machineRow = "services: [{name: web, type: gated, machines: [m1]}]", "- {name: m6, address: 127.1.0.6, domain: site"
 	for _, test := range []struct {
-		isSilent, keepsIdleWatts bool
-		expectedWatts            float64
-	}{{false, false, 50}, {true, true, 50}, {true, false, 0}} {
+		isSilent, keepsIdleWatts, isOfOperator bool
+		expectedWatts                          float64
+	}{{false, false, false, 50}, {true, true, false, 50}, {true, false, false, 0}, {true, false, true, 50}} {
 		l := newSyncedLedger(t, 1)
 		declareMachine := func(request client.PlanChange, row string) {
 			l.requireNoError(l.declarePlan(request, regiontest.CompilePlan(t, strings.Replace(formatSyncedMachines(), machineRow+"}\n", row, 1)+services)))
@@ -28,6 +28,9 @@ func TestSyncChangeFreesIdleWattsOfASilentRemovedMachine(t *testing.T) {
 		}
 		request := newSyncRequest()
 		request.Sync.KeepsIdleWatts = test.keepsIdleWatts
+		if test.isOfOperator {
+			request = client.PlanChange{}
+		}
 		declareMachine(request, "")
 		if actual := l.GetIdleDraw(0).Watts(); actual != test.expectedWatts {
 			t.Errorf("%+v: GetIdleDraw() = %v W", test, actual)
@@ -36,7 +39,7 @@ func TestSyncChangeFreesIdleWattsOfASilentRemovedMachine(t *testing.T) {
 		for _, check := range doctor.CheckState(l.State) {
 			findings = append(findings, check.Findings...)
 		}
-		if isNamed := strings.Contains(strings.Join(findings, " "), "lumen stay-off machine/m6"); isNamed != (test.isSilent && test.keepsIdleWatts) {
+		if isNamed := strings.Contains(strings.Join(findings, " "), "lumen stay-off machine/m6"); isNamed != (test.isSilent && test.expectedWatts > 0) {
 			t.Errorf("%+v: lumen doctor reports %q", test, findings)
 		}
 	}
