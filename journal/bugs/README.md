@@ -419,3 +419,9 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An ended stop of the region let a second outage end a later stop](reading-ended-region-stop-ends-later-stop.md)
 - [A recovered standby outlasted a later grant that had ended, or was a replacement](reading-standby-outlasts-ended-later-grant.md)
 - [A slow bystander behind a DNS forwarder got an observed edge](field-40-bystander-behind-a-forwarder.md)
+- [A preempted start whose shell had exited never ended](reading-preempted-wrapper-holds-grant.md)
+- [An advisory preemption outlasted a handover](reading-advisory-preemption-after-handover.md)
+- [A lookup was attributed to the wrong instance](reading-lookup-of-the-wrong-instance.md)
+- [An adopted pod got no instance of its own service](reading-adopted-pod-has-another-kind.md)
+- [A base file's probe of a revision used the host port](reading-revision-probe-at-host-port.md)
+- [A task whose first thread had exited counted as ended](gated-140-task-without-first-thread.md)

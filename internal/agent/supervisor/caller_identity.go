@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/netip"
 	"os"
@@ -33,7 +34,11 @@ func (p Process) hasExited() bool {
 	if err != nil { // hidepid may hide it
 		return errors.Is(unix.Kill(p.PID, 0), unix.ESRCH)
 	}
-	return stat.Starttime != p.StartTicks || stat.State == "Z"
+	if stat.Starttime == p.StartTicks && stat.State == "Z" { // its first thread may have exited alone
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.PID)) // a reaped process has none
+		return len(threads) <= 1
+	}
+	return stat.Starttime != p.StartTicks
 }
 
 // A scriptListener shows that the script which ran lumen wait has become the server, as in "lumen wait && exec server".

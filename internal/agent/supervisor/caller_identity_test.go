@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -124,6 +125,38 @@ func TestGrantClosesOnlyWhenItsPodIsDeleted(t *testing.T) {
 		}
 		requireSuccess(t, os.RemoveAll(string(pod.Cgroup)+pod.Sandbox.Path))
 		m.waitForLastPhase(firstGrant, region.PhaseExited)
+	}
+}
+
+// P2, P5: the listener stays, and no call follows the restart of the agent.
+func TestDeletedPodPassesNoProbeAndLosesItsAdoptedGrant(t *testing.T) {
+	t.Parallel()
+	pod, port := listenAsPod(t, "db-0")
+	pod.Sandbox = createSandbox(t)
+	m := newTestMachine(t, newPodSpec(port))
+	m.reopen()
+	m.grantCaller(t, pod)
+	m.expectPhases(region.PhaseRunning)
+	m.reopenExpecting(region.PhaseRunning)
+	requireSuccess(t, os.Remove(pod.Sandbox.Path))
+	if err := m.newAttempt(record{Caller: pod}).checkReadiness(t.Context(), &portGuard{}, 0); !errors.Is(err, errCallerEnded) {
+		t.Errorf("checkReadiness() = %v, expected %v", err, errCallerEnded)
+	}
+	m.waitForLastPhase(firstGrant, region.PhaseExited)
+}
+
+// P5: another program has the port of a pod that has not called.
+func TestInstanceOfAPodIsNotProbedWithoutACaller(t *testing.T) {
+	t.Parallel()
+	other, port := listenAsPod(t, "")
+	for isFromPod, expected := range map[bool]region.Phase{false: region.PhaseObserved, true: region.PhaseUnobserved} {
+		spec := newPodSpec(port)
+		spec.Probe.IsFromPod = isFromPod
+		m := newTestMachine(t, spec)
+		m.settings.Address = other.Address
+		m.reopen()
+		m.Observe([]region.InstanceID{0})
+		m.expectGrantPhases(region.Grant{}, expected)
 	}
 }
 

@@ -123,12 +123,12 @@ func TestPassedCallerIsProbedAtItsOwnAddress(t *testing.T) {
 
 func TestRepeatedCallOfAnotherRevisionReturnsTheGrant(t *testing.T) {
 	t.Parallel()
-	m, _ := newGatedMachine(t)
-	m.grantCaller(t, CallerRecord{Service: "db", ID: "db-0", Revision: "new"})
-	caller := newRefusedCaller(t)
-	caller.Revision = "old"
-	m.RepeatCall(firstGrant, caller, true)
-	m.expectPhases(region.PhaseReturned)
+	for _, first := range []CallerRecord{{Service: "db", ID: "db-0", Revision: "new"}, {Service: "db", ID: "db-0", Probes: "{}"}} {
+		m, _ := newGatedMachine(t)
+		m.grantCaller(t, first)
+		m.RepeatCall(firstGrant, newRefusedCaller(t), true)
+		m.expectPhases(region.PhaseReturned)
+	}
 }
 
 // G5
