@@ -14,6 +14,7 @@ import (
 // Invariant: a retry is preferred or excused only after observation.gainCount has risen, so a crash loop gains a bounded number.
 type blindRetries struct {
 	grantGainCount, recoveryGainCount int  // observation.gainCount at its last grant, and at its last isRecovering
+	isRetrying                        bool // it has been due a retry since its last isRecovering
 	isRecovering                      bool // an instance has become ready, so the cause of its siblings' failures may have ended
 	excuseCount                       int
 	excuseTime                        clock.Instant
@@ -33,8 +34,10 @@ func (s *Scheduler) countGain(id region.ServiceID) {
 // observeRecovery takes a ready instance or replacement.
 func (s *Scheduler) observeRecovery(id region.InstanceID) {
 	serviceID := s.plan.GetServiceID(id)
-	if service := &s.observed.services[serviceID]; s.state.IsServiceFailed(serviceID) && service.recoveryGainCount < service.grantGainCount {
-		service.isRecovering, service.recoveryGainCount, service.excuseCount, service.excuseTime = true, service.grantGainCount, 0, 0
+	service := &s.observed.services[serviceID]
+	// This success may itself have ended the failure of the service.
+	if (service.isRetrying || s.state.IsServiceFailed(serviceID)) && service.recoveryGainCount < service.grantGainCount {
+		service.isRetrying, service.isRecovering, service.recoveryGainCount, service.excuseCount, service.excuseTime = false, true, service.grantGainCount, 0, 0
 	}
 }
 
@@ -49,11 +52,18 @@ func (s *Scheduler) retryFailedService(now clock.Instant, batch *ledger.Batch, i
 		s.state.ReadySet().CountReady(id) > 0 || !s.state.IsServiceFailed(id) {
 		return false
 	}
+	service.isRetrying = true
+	// One retry is no quorum, so a group may also need excused attempts.
+	return (!s.preferRetry(id) || s.state.CountMissingMembers(id) > 1) && s.excuseTrial(now, batch, id)
+}
+
+// preferRetry makes one available retry of a service urgent, unless one is. It returns false if there is none.
+func (s *Scheduler) preferRetry(id region.ServiceID) (hasRetry bool) {
 	instances := s.listAllInstances(id)[:len(s.plan.Services[id].Instances)]
 	if slices.ContainsFunc(instances, func(instance region.InstanceID) bool {
 		return s.instances[instance].isPreferred && s.instances[instance].isAvailable
 	}) {
-		return false
+		return true
 	}
 	// The queue of retries follows all ranks, and may get no power before the end of the recovery.
 	if index := slices.IndexFunc(instances, func(instance region.InstanceID) bool {
@@ -61,9 +71,9 @@ func (s *Scheduler) retryFailedService(now clock.Instant, batch *ledger.Batch, i
 	}); index >= 0 {
 		s.instances[instances[index]].isPreferred, s.needsPass = true, true
 		s.refreshCandidate(instances[index])
-		return false
+		return true
 	}
-	return s.excuseTrial(now, batch, id)
+	return false
 }
 
 // excuseSiblings follows a success after failed attempts, whose cause has then ended.

@@ -425,3 +425,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [An adopted pod got no instance of its own service](reading-adopted-pod-has-another-kind.md)
 - [A base file's probe of a revision used the host port](reading-revision-probe-at-host-port.md)
 - [A task whose first thread had exited counted as ended](gated-140-task-without-first-thread.md)
+- [A group with one retry left got no excused attempts](random-group-gets-no-excused-attempts.md)
+- [The success of an excused attempt did not excuse the siblings](random-success-excuses-no-sibling.md)

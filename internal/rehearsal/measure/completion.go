@@ -226,7 +226,7 @@ func (t *Tracker) findLaunchBlocker(id region.InstanceID, shared blocker) blocke
 	serviceID, machine := t.layout.ServiceOf[id], t.layout.MachineOf[id]
 	service := &t.layout.Services[serviceID]
 	failureCount := int(t.instances[id].failureCount)
-	if !t.isUnserved(serviceID) { // Lumen need not excuse an attempt for a service that has min_ready
+	if !t.isUnserved(serviceID) && !t.services[serviceID].hasExcusedSuccess { // Lumen need not excuse an attempt for a service that has min_ready
 		failureCount += int(t.instances[id].excusableCount)
 	}
 	if t.isLost(machine) || exceedsAttempts(service, failureCount) || t.runsElsewhere(id) {

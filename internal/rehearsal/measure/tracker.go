@@ -55,6 +55,7 @@ type serviceState struct {
 	hungHolderCounts       [manifest.LimitsPerService]int
 	isServing, isCollapsed bool
 	collapseCount          int
+	hasExcusedSuccess      bool // an attempt beyond max_attempts has become ready, which excuses the other instances
 }
 
 type machineState struct {
@@ -273,6 +274,9 @@ func (t *Tracker) observeProcess(event *history.Event) {
 	case history.ProcessReady:
 		if next.starting {
 			next.firstReadyTime = t.now
+			if next.excusableCount > 0 && exceedsAttempts(service, int(next.failureCount)+int(next.excusableCount)) {
+				t.services[event.Service].hasExcusedSuccess = true
+			}
 		}
 		next.starting, next.isPremature, next.ready = false, false, next.ready || next.live
 		delay = service.Warmup
