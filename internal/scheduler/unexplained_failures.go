@@ -76,11 +76,17 @@ func (s *Scheduler) preferRetry(id region.ServiceID) (hasRetry bool) {
 	return false
 }
 
-// excuseSiblings follows a success after failed attempts, whose cause has then ended.
+// excuseSiblings follows a success after failed attempts, whose cause may have ended. Nothing shows that it has,
+// so an instance with attempts left only keeps its rank, and its backoffs are those of a region without inference.
 func (s *Scheduler) excuseSiblings(batch *ledger.Batch, id region.ServiceID) {
 	for _, instance := range s.listAllInstances(id) {
-		if record := s.state.GetInstance(instance); !hasSucceeded(record) && s.state.HasFailed(instance) {
+		switch record := s.state.GetInstance(instance); {
+		case hasSucceeded(record):
+		case record.IsExhausted(s.plan.Services[id].MaxAttempts):
 			s.ExcuseAttempts(batch, instance, int(record.Failures))
+		case record.IsFailing() && !instance.IsReplacement():
+			s.instances[instance].isPreferred, s.needsPass = true, true
+			s.refreshCandidate(instance)
 		}
 	}
 }

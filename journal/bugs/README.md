@@ -427,3 +427,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A task whose first thread had exited counted as ended](gated-140-task-without-first-thread.md)
 - [A group with one retry left got no excused attempts](random-group-gets-no-excused-attempts.md)
 - [The success of an excused attempt did not excuse the siblings](random-success-excuses-no-sibling.md)
+- [The success of a sibling shortened backoffs under a true manifest](property-sibling-success-shortens-backoffs.md)

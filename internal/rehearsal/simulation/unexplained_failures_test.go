@@ -29,3 +29,14 @@ func TestSuccessOfAnExcusedAttemptExcusesTheSibling(t *testing.T) {
 - {name: app, machines: [m2, m2], max_attempts: 3, start_estimate: %dms}`, milliseconds), tables{"dependencies": "app,db,exit,none"})).expectRecovery(0)
 	}
 }
+
+// app/1 succeeds while app has failed, after db has become ready. The manifest is true, so bound_seconds counts every backoff.
+func TestSuccessOfASiblingShortensNoBackoff(t *testing.T) {
+	run := runTraced(t, loadTables(t, twoMachines+`services:
+- {name: db, machines: [m1], start_estimate: 10s}
+- {name: app, machines: [m1, m2], min_ready: 2, start_estimate: 1s}`, tables{"durations": "app,0,1,6", "boot": "m2,20"}))
+	run.expectRecovery(0)
+	if !respectsBounds(run.Result) {
+		t.Errorf("expected no time below its bound:\n%s", formatResult(run.Result))
+	}
+}
