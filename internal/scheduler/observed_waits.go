@@ -13,6 +13,9 @@ import (
 // maxTrialInterval is the time between the trials of a service whose missing dependencies are on their way to min_ready.
 const maxTrialInterval = 5 * time.Minute
 
+// earlyTrialCount trials after a failed attempt wait only for its backoff. A service counts as failed after as many retries.
+const earlyTrialCount = 2
+
 // trials test the wait of a service: each opens its gate for one wave.
 //
 // Invariant: a trial follows the last within maxTrialInterval or the service's overdue delay, and admits twice as many starts.
@@ -117,6 +120,8 @@ func (s *Scheduler) isTrialDue(now clock.Instant, id region.ServiceID, progress 
 	switch {
 	case waitTime >= s.getLongestTrialInterval(id):
 		return true
+	case hasNoStart && s.hasEarlyTrial(id) && !s.awaitsTimelyDependencies(id, progress) && !s.hasCapacityWaiter():
+		return true
 	case waitTime < s.GetOverdueDelay(id):
 		return service.isYielding && hasNoStart && s.observed.gainCount > service.trialGainCount && !s.hasCapacityWaiter()
 	case hasNoStart && service.trialCount == 0 && slices.ContainsFunc(s.state.ListObservedDependencies(id), s.isOfPresentRecovery):
@@ -124,6 +129,15 @@ func (s *Scheduler) isTrialDue(now clock.Instant, id region.ServiceID, progress 
 	default: // an early trial must not take the capacity that its dependency may be waiting for
 		return !s.awaitsTimelyDependencies(id, progress) && !s.hasCapacityWaiter()
 	}
+}
+
+// hasEarlyTrial reports whether a service waits for a few failed attempts, which may have had another cause, and further ones can be excused.
+func (s *Scheduler) hasEarlyTrial(id region.ServiceID) bool {
+	service := &s.plan.Services[id]
+	return s.observed.services[id].trialCount < earlyTrialCount && (service.MaxAttempts == 0 || service.Type == manifest.TypeDaemon && service.MaxAttempts > 1) &&
+		slices.ContainsFunc(s.state.ListObservedDependencies(id), func(edge ledger.ObservedEdge) bool {
+			return edge.Evidence == ledger.EvidenceFailedStart && s.isOfPresentRecovery(edge) && s.isMissing(edge.Dependency)
+		})
 }
 
 // hasCapacityWaiter reports whether any instance has awaitsCapacity, and any start or warmup holds some. A review searches once.

@@ -125,7 +125,7 @@ func (s *Scheduler) getRestartTime(now clock.Instant, id region.InstanceID, isAw
 	case hasEdge && s.hasStoppedAsking(now, id, lacked):
 		delay = slowStartFactor * s.predictUsualDuration(service)
 	case hasEdge && (isAwaiting || o.services[service].hasResumed):
-	case hasEdge && s.isUrgentRestart(id, lacked):
+	case hasEdge && s.isUrgentRestart(now, id, lacked):
 		delay = 0
 	case hasEdge:
 		delay = s.predictUsualDuration(service) * 3 / 2 // a start that has waited properly needs at most its whole duration
@@ -142,13 +142,14 @@ func (s *Scheduler) getRestartTime(now clock.Instant, id region.InstanceID, isAw
 	return max(o.services[lacked].readyTime, s.getStartTime(id)).Add(delay), lacked, true
 }
 
-// isUrgentRestart reports whether priority 0 needs a start that has kept asking for dependency almost since its launch. A restart
-// then loses little work, whereas finding out whether it hangs would take longer than a whole start.
-func (s *Scheduler) isUrgentRestart(id region.InstanceID, dependency region.ServiceID) bool {
+// isUrgentRestart reports whether priority 0 needs a start that has kept asking for dependency almost since its launch, and until
+// a moment ago. A restart then loses little work, whereas finding out whether it hangs would take longer than a whole start.
+func (s *Scheduler) isUrgentRestart(now clock.Instant, id region.InstanceID, dependency region.ServiceID) bool {
 	o, service := &s.observed, s.plan.GetServiceID(id)
 	start := o.askingStarts[id]
 	index := start.findLookup(dependency)
-	if index < 0 || !start.lookups[index].isRepeated || start.lookups[index].firstTime.Sub(s.getStartTime(id)) > s.getAskingTime(service) {
+	if index < 0 || !start.lookups[index].isRepeated || start.lookups[index].firstTime.Sub(s.getStartTime(id)) > s.getAskingTime(service) ||
+		now.Sub(o.services[dependency].readyTime) > s.getUsualDuration(service)/2 {
 		return false
 	}
 	if o.priorities == nil {

@@ -428,3 +428,5 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A group with one retry left got no excused attempts](random-group-gets-no-excused-attempts.md)
 - [The success of an excused attempt did not excuse the siblings](random-success-excuses-no-sibling.md)
 - [The success of a sibling shortened backoffs under a true manifest](property-sibling-success-shortens-backoffs.md)
+- [One crash after a needless lookup held a service for minutes](random-crash-after-a-needless-lookup.md)
+- [A start of priority 0 was restarted just before it was ready](random-urgent-restart-of-a-resumed-start.md)

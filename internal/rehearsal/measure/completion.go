@@ -123,7 +123,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay(), t.getHungStartDelay()))
+	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay(), t.getHungStartDelay(), t.getTrialDelay()))
 	if t.expectedStartCount > 0 {
 		deadline = addTimes(deadline, overdueReactionDelay)
 	}

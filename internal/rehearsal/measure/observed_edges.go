@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"lumen.example/lumen.git/internal/base/column"
 	"lumen.example/lumen.git/internal/base/digraph"
@@ -12,6 +13,9 @@ import (
 	"lumen.example/lumen.git/internal/manifest"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
+
+// maxTrialInterval is how long a service waits for an observed edge before it gets a trial, unless its overdue delay is longer (docs/scheduler.md).
+const maxTrialInterval = 5 * time.Minute
 
 // ObservedEdge is a dependency that the ledger has recorded, and that the manifest does not declare as hard.
 type ObservedEdge struct {
@@ -68,6 +72,16 @@ func (t *Tracker) listObservations() (edges []ObservedEdge, cycles [][]string) {
 		cycles = append(cycles, column.Map(cycle, func(id digraph.Vertex) string { return t.layout.Services[id].Name }))
 	}
 	return edges, cycles
+}
+
+// getTrialDelay returns the longest time for which an observed edge may hold a startable instance, if it is wrong.
+func (t *Tracker) getTrialDelay() (delay time.Duration) {
+	for pair, edge := range t.edges {
+		if edge.isObserved && t.services[pair.service].pendingCount > 0 && t.isUnserved(pair.dependency) {
+			delay = max(delay, maxTrialInterval, t.layout.Services[pair.service].StartEstimate+stallTimeout)
+		}
+	}
+	return delay
 }
 
 // awaitsEvidence reports whether a service that Lumen can start lacks a dependency that it asks for, and that is not yet
