@@ -215,7 +215,7 @@ func (s *Scheduler) reviewEvidence(now clock.Instant, batch *ledger.Batch) {
 		return
 	}
 	batch.DroppedEdges = slices.SortedFunc(maps.Keys(o.dueDrops), ledger.ServicePair.Compare)
-	maps.DeleteFunc(o.waiters, func(_ resourceID, id region.InstanceID) bool { return !s.awaitsCapacity(id) })
+	maps.DeleteFunc(o.waiters, func(resource resourceID, id region.InstanceID) bool { return !s.awaitsResource(id, resource) })
 	progress, needsReview := &progressSearch{scheduler: s, now: now}, false
 	for _, id := range s.plan.Order {
 		service := &o.services[id]

@@ -33,7 +33,7 @@ func (s *Scheduler) noteRefusal(id region.InstanceID, rejection ledger.Rejection
 		s.observed.waiters[resourceID(rejection.Domain)] = id
 	default:
 		for needed := range s.shares.listClaims(id, startingCondition) {
-			if stuck := s.shares.stuck[needed.resource]; stuck > 0 && (isGroup || 4*stuck >= needed.capacity) {
+			if s.shares.stuck[needed.resource] > 0 && s.hasStuckShare(id, needed.resource) {
 				s.observed.waiters[needed.resource] = id
 			}
 		}
@@ -47,6 +47,39 @@ func (s *Scheduler) awaitsCapacity(id region.InstanceID) bool {
 	}
 	reason := s.checkStart(id).Reason
 	return reason == ledger.ReasonNone || reason.IsCapacity()
+}
+
+// awaitsResource reports whether the refusal that a pass has noted still holds. An instance that has since come to wait for
+// something else, such as its machine, must not make the starts of a whole domain yield.
+func (s *Scheduler) awaitsResource(id region.InstanceID, resource resourceID) bool {
+	if !s.awaitsCapacity(id) {
+		return false
+	}
+	if s.plan.GetService(id).StartTogether != manifest.TogetherNone {
+		return s.hasStuckShare(id, resource)
+	}
+	switch rejection := s.checkStart(id); rejection.Reason {
+	case ledger.ReasonBudget:
+		return resourceID(rejection.Domain) == resource
+	case ledger.ReasonNone:
+		return s.hasStuckShare(id, resource)
+	default:
+		return false
+	}
+}
+
+// hasStuckShare reports whether stuck starts hold a quarter of a resource that an instance needs, or too much of it for its group.
+func (s *Scheduler) hasStuckShare(id region.InstanceID, resource resourceID) bool {
+	service, stuck := s.plan.GetService(id), s.shares.stuck[resource]
+	for needed := range s.shares.listClaims(id, startingCondition) {
+		if needed.kind == domainResource {
+			needed.amount = int64(service.StartWatts)
+		}
+		if needed.resource == resource {
+			return stuck > 0 && (4*stuck >= needed.capacity || stuck+int64(service.GetGroupSize())*needed.amount > needed.capacity)
+		}
+	}
+	return false
 }
 
 func (s *Scheduler) hasWaitingInstance(id region.ServiceID) bool {

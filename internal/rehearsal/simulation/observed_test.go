@@ -297,3 +297,17 @@ services:
 		run.expectTimes("start api/0", run.times["ready cache/0"]...)
 	}
 }
+
+// late first lacks the power of big, and then only the machine that hung holds.
+func TestStartYieldsOnlyWhatAnInstanceStillLacks(t *testing.T) {
+	run := runTraced(t, loadTables(t, `
+domains: [{name: site, budget_watts: 100}]
+machines: [{name: m1, address: 127.1.0.1, domain: site, max_starts: 1}, {name: m2, address: 127.1.0.2, domain: site}]
+services:
+- {name: big, machines: [m2], priority: 0, start_watts: 80, start_estimate: 60s}
+- {name: slow, machines: [m2], priority: 0, start_watts: 1}
+- {name: base, machines: [m2], priority: 0, start_estimate: 20s}
+- {name: hung, machines: [m1], priority: 0, type: oneshot, depends_on: [base]}
+- {name: late, machines: [m1], priority: 4, start_watts: 50}`, tables{"durations": "slow,0,1000;hung,0,never"}))
+	run.expectTimes("ready slow/0", 1000)
+}
