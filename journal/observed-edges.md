@@ -48,3 +48,20 @@ In generated regions, a completed `oneshot` did not count as a success, so its f
 And a target that waits for an observed edge at first did not count as on time, which the checker reported as an early waiver (P4).
 
 With every lookup hidden behind a forwarder (`simulation.Config.HidesLookupSenders`), one large service explained away the lookups of small ones, which then hung permanently. Those starts are now restarted without an edge.
+
+At full size, an instance that had once lacked the site's power stayed its waiter while it waited for something else. Each overdue start of the site then yielded whenever the region was idle. A review now checks that the refusal still holds.
+
+## Results
+
+[The manual](../docs/performance.md#undeclared-dependencies) has the 20 seeds, measured at `426d6908`. All figures here are simulated, on a host of 32 cores that other work overloaded.
+
+| run | result |
+| --- | --- |
+| Full size, seed 201, which had exposed the single lookups | 1.16 times the reference, and 1.04 for priority 0; 712 true edges and 8 false ones; 287 CPU seconds |
+| True manifests of all 15 profiles, at scale 0.1 (seed 1) and 0.002 (seeds 1 to 4), before windows | At most 1.8% later than before observed edges, and no preemption |
+| Every lookup behind a forwarder, seeds 102 and 110 | 1.22 and 1.27; priority 0 at 1.54 and 1.25; precision 0.88 and 0.81 |
+| `max_attempts: 3` for every daemon, seeds 101, 102 and 110 | 1.03 to 1.09 |
+| No evidence at all, and `wait` for `hang`, same seeds | 1.46 to 1.54; priority 0 at over 3 |
+
+**What stands in the way.** A core service often has a soft edge to a late one, which the true manifest breaks because it closes a cycle. If an omitted edge hides that cycle, the core service waits for its whole `soft_timeout`.
+The omitted edge gives no evidence in time, since its dependent cannot start yet, and none at all if its target is ready by then. The next recovery then waits again. Only an observed cycle may justify a waiver, so this remains.
