@@ -4,13 +4,14 @@
 Each client needs one query of about 0.3 s of CPU time, and repeats it after a timeout of 5 s. So about 15 can start together, and
 of 60 none ever does. All also depend on an idle Redis server. It needs root, PostgreSQL, Redis, and $LUMEN and $LUMEND.
 
-Clients:  cancelling   statement_timeout ends a query. The server's probe passes throughout.
-          abandoning   The client closes its connection, and the query goes on. Those fill max_connections, which the probe also needs.
-          one-service  As cancelling, but the clients are one service instead of 20.
-Modes:    on           The defaults.
-          failover     The leader is killed when a quarter of the clients is ready, and stays down.
-          off          Without windows.
-          limit        Without windows, and with max_dependent_starts: 6. This is the reference.
+Clients:  cancelling      statement_timeout ends a query. The server's probe passes throughout.
+          abandoning      The client closes its connection, and the query goes on. Those fill max_connections, which the probe also needs.
+          one-service     As cancelling, but the clients are one service instead of 20.
+Modes:    on              The defaults.
+          failover        The leader is killed when a quarter of the clients is ready, and stays down.
+          early-failover  The same at the first preemption.
+          off             Without windows.
+          limit           Without windows, and with max_dependent_starts: 6. This is the reference.
 """
 
 import argparse
@@ -27,7 +28,7 @@ import harness
 
 CLIENT_COUNT, QUERY_TIMEOUT_SECONDS, TRUE_LIMIT = 60, 5, 6
 MACHINE_NAMES = ["m1", "m2", "m3", "m4"]
-CLIENT_KINDS, MODES = ["cancelling", "abandoning", "one-service"], ["on", "failover", "off", "limit"]
+CLIENT_KINDS, MODES = ["cancelling", "abandoning", "one-service"], ["on", "failover", "early-failover", "off", "limit"]
 COLUMNS = ["clients", "mode", "ready_count", "seconds", "launch_count", "failed_query_count"]
 POSTGRES_SCRIPT = """PATH=$(printf '%s\\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
 if [ ! -d cluster ]; then
@@ -88,7 +89,10 @@ def run_herd(arguments: argparse.Namespace, client_kind: str, mode: str, confine
     def wait_for_clients(count: int) -> bool:
         return bool(harness.poll_until(lambda: count_ready_clients() >= count, start_seconds + arguments.timeout - harness.read_clock(), 1))
 
-    if mode == "failover" and wait_for_clients(CLIENT_COUNT // 4):
+    def wait_for_preemption() -> bool:
+        return bool(harness.poll_until(lambda: "overload" in cluster.run_lumen("events").stdout, arguments.timeout))
+
+    if mode == "failover" and wait_for_clients(CLIENT_COUNT // 4) or mode == "early-failover" and wait_for_preemption():
         cluster.kill_node(cluster.wait_for_leader())
     is_ready = wait_for_clients(CLIENT_COUNT) and harness.poll_until(lambda: cluster.get_ready_count() == CLIENT_COUNT + 2, 30)
     seconds = round(harness.read_clock() - start_seconds) if is_ready else ""
