@@ -43,3 +43,23 @@ that keep no service below `min_ready`. A longer timeout would hide real stalls,
 
 In a profile of the full-size drill, recounting the copied ledger took 1.2 of the 2.0 s of CPU time under `Diagnose`. The copy now includes the counters.
 On 2 cores, a diagnosis fell from 460 to 363 ms of CPU time, and the time under the lock rose from 2 to 5 ms. Each is one run, and the ledger's layout changed between them, so the gain is not isolated.
+
+## Observed edges and windows
+
+**Problem.** `status` called a start that waited for an undeclared service slow, and advised a higher limit in a collapse.
+
+The diagnosis visits services in the plan's order, which observed edges do not follow. An undeclared dependency is therefore a blocker of its own, and never a stall: its target's blocker is one if need be.
+Only `explain` follows the edge to that root cause. A second order with the observed edges would have attributed the waiting counts too, but it has cycles, and was not built.
+The first version forecast "serving in about 43s" during a drain. A collapse and an undeclared dependency now count as waits with no known end.
+
+`lumen dependencies` prints each whole `depends_on`, since a list of additions cannot be pasted beside a flow list or an alias. It leaves out the edges on suspected cycles, which would have their services refused.
+In a drill of 18,000 services, its 677 lines were pasted and applied, and only the 3 edges on cycles remained.
+
+Real, three calls each on a busy host of 32 cores, against drills with inline services:
+
+| region | observed edges | `lumen dependencies`, s | with `--json`, s | `GET /v1/dependencies`, s |
+| --- | ---: | --- | --- | --- |
+| 40 services, 2,100 instances | 4 | 0.04 to 0.07 | 0.04 | 0.01 |
+| 18,000 services, 60,000 instances | 700 | 0.11 to 0.13 | 0.09 to 0.14 | 0.03 to 0.07 |
+
+With 2.1M instances (`BenchmarkSteps/wrong-manifest -scale 1`, a simulated state), the answer took up to 0.12 CPU seconds, after the diagnosis of 0.3 to 1 that it shares with `status`.

@@ -107,3 +107,15 @@ Both the number of such searches and their cost grow with the region.
 
 A round also marks the machines that it finds full or blocked, and a full domain is skipped with all below it. A failed search now reads one word of each set for 64 machines.
 With that alone, placement took 0.2% of the simulation at 16,000 machines, and counting the stalled instances of large services took 9.5%. That count is now kept for 15 s in a service of over 1,000 instances.
+
+CPU seconds of `lumen simulate`, sampled by `perf` at 49 Hz on a busy host of 32 cores, for the regions of `tests/regression/field/03-replacement-search.py`. Each is one run, and the outcomes before and after are equal.
+
+| machines | replacements | placement: before; after | all decisions on replacements: before; after | the whole run: before; after |
+| ---: | ---: | --- | --- | --- |
+| 4,000 | 9 | 1.2; under 0.02 | 1.7; 0.3 | 10; 8 |
+| 16,000 | 301 | 203; 0.08 | 210; 1.2 | 268; 56 |
+| 40,000 | 294 | not run; 0.4 | 4.0 | 191 |
+| 200,000 | 9,685 | not run; 24 | 121 | 1,867 |
+
+So a replacement's placement costs 0.3, 1.5 and 2.5 ms at the last three sizes, with the failed searches. That still grows: each round of a service visits its instances, and the largest services grow with the region.
+The run at 200,000 machines ended with 1,234 services unserved and without `settled_seconds`. Its cause was not traced.

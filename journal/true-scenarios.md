@@ -59,6 +59,14 @@ and a collapse of 4,384 s. That one run preceded the change for instances that s
 
 A drill of 16 machines with all errors and inline services, at speed 50, tripped at 680, 1,720, 2,709 and 3,805 s (real processes; the drill's log). Its simulation did at 672, 1,699, 2,684 and 3,768 s.
 
+## Harder errors, and a second recovery
+
+The runs above precede these additions to the generator: hidden soft cycles of 4 and 6 services, limited paths of 3, starts that hang permanently, and slow services with a needless lookup.
+Collapses with passing probes had been left to chance, and 1 of 20 seeds had none. With `--flags='--disable-inference all' --time-limit 5400`, 0 of 5 regions with `edges` then met the target,
+with 110 to 619 services needlessly unserved, and 1 of 5 with `capacities`, with up to 1,717.
+
+A second recovery is a `power_cut` of the whole region after the first, compared with the same for `true-region.yaml`. A flag that copied what a first run had learned would have skipped what must survive a real outage.
+
 ## Cost
 
 Real CPU time of `lumen simulate`, on a host of 32 cores that other work overloaded.
