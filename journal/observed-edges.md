@@ -49,7 +49,8 @@ And a target that waits for an observed edge at first did not count as on time, 
 
 With every lookup hidden behind a forwarder (`simulation.Config.HidesLookupSenders`), one large service explained away the lookups of small ones, which then hung permanently. Those starts are now restarted without an edge.
 
-At full size, an instance that had once lacked the site's power stayed its waiter while it waited for something else. Each overdue start of the site then yielded whenever the region was idle. A review now checks that the refusal still holds.
+An instance that had once lacked a domain's power stayed its waiter while it waited for something else, so each overdue start there yielded whenever the region was idle. A review now checks that the refusal still holds.
+This was a wrong guess at the cause of the stalls at full size below, but a small test confirmed the bug.
 
 ## Results
 
@@ -57,7 +58,8 @@ At full size, an instance that had once lacked the site's power stayed its waite
 
 | run | result |
 | --- | --- |
-| Full size, seed 201, which had exposed the single lookups | 1.16 times the reference, and 1.04 for priority 0; 712 true edges and 8 false ones; 287 CPU seconds |
+| Full size, seed 201, which had exposed the single lookups, at `72a9c149` | 1.06 times the reference, and 1.04 for priority 0; 715 true edges and 8 false ones. An earlier run took 287 CPU seconds. Stragglers of 4 services end as stalls. |
+| The same with `--disable-inference windows` | 1.01 and 1.04, without a stall: windows preempt and hold those stragglers |
 | True manifests of all 15 profiles, at scale 0.1 (seed 1) and 0.002 (seeds 1 to 4), before windows | At most 1.8% later than before observed edges, and no preemption |
 | Every lookup behind a forwarder, seeds 102 and 110 | 1.22 and 1.27; priority 0 at 1.54 and 1.25; precision 0.88 and 0.81 |
 | `max_attempts: 3` for every daemon, seeds 101, 102 and 110 | 1.03 to 1.09 |
