@@ -100,9 +100,8 @@ func (t *trial) prefetchServices() iter.Seq[region.ServiceID] {
 	const servicesPerPrefetch = 64
 	return func(yield func(region.ServiceID) bool) {
 		for services := range slices.Chunk(t.plan.Order, servicesPerPrefetch) {
-			column.Prefetch(t.services, services)
 			column.Prefetch(t.times, services)
-			var loaded uint32
+			var loaded uint32 // a copy of the whole row would race with removeSurplus
 			for _, id := range services {
 				if modeled := &t.services[id]; len(modeled.edges) > 0 && len(modeled.representatives) > 0 {
 					loaded |= uint32(modeled.edges[0].To) | uint32(modeled.representatives[0].machine)
