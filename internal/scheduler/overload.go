@@ -34,7 +34,8 @@ const (
 	// One late service gets the window instead of its dependency if others have minBystanderShare of the load.
 	minBystanderShare = 0.1
 	// A dependency must fail its probes for probeAlarmSeconds, in which its dependents do not finish normally.
-	probeAlarmSeconds = 20
+	// repeatedAlarmSeconds suffice the next time: a collapse ends early if start_timeout removes its load, and recurs with the retries.
+	probeAlarmSeconds, repeatedAlarmSeconds = 20, 2
 	// A load counts as carried once it has lasted for about loadSmoothingSeconds.
 	loadSmoothingSeconds = 60
 )
@@ -45,6 +46,7 @@ type suspect struct {
 	evidence                float64
 	steadyLoad, carriedLoad float64 // the second is the highest steadyLoad under which starts have finished
 	probeAlarmTime          float64 // since when its probes have failed under load, or 0
+	probeAlarmCount         int     // how often they have begun to, since its dependents last worked
 	refutedCount            int     // the CutCount of its last window that had no effect
 	reviewNumber            uint32
 	tally
@@ -98,7 +100,7 @@ func (a *attribution) addTally(key ledger.WindowKey, added tally) {
 	s := a.getSuspect(key)
 	if s.reviewNumber != a.reviewNumber {
 		if s.reviewNumber+1 != a.reviewNumber {
-			*s = suspect{carriedLoad: s.carriedLoad, refutedCount: s.refutedCount}
+			*s = suspect{carriedLoad: s.carriedLoad, probeAlarmCount: s.probeAlarmCount, refutedCount: s.refutedCount}
 		}
 		s.reviewNumber, s.tally = a.reviewNumber, tally{}
 		a.reviewed = append(a.reviewed, key)
@@ -109,9 +111,17 @@ func (a *attribution) addTally(key ledger.WindowKey, added tally) {
 func (s *suspect) update(elapsedSeconds float64) {
 	s.evidence = max(0, min(s.evidence+s.gain, s.surprise))
 	s.steadyLoad = min(float64(s.load), s.steadyLoad+(float64(s.load)-s.steadyLoad)*min(1, elapsedSeconds/loadSmoothingSeconds))
+	if s.hasWorked {
+		s.probeAlarmCount = 0
+	}
 	if s.hasWorked && s.evidence == 0 {
 		s.carriedLoad = max(s.carriedLoad, s.steadyLoad)
 	}
+}
+
+func (s *suspect) hasProbeAlarm(seconds float64) bool {
+	failingSeconds := seconds - s.probeAlarmTime
+	return s.probeAlarmTime > 0 && (failingSeconds >= probeAlarmSeconds || s.probeAlarmCount > 1 && failingSeconds >= repeatedAlarmSeconds)
 }
 
 // failsProbes reports whether only failing probes keep a service below min_ready, and no dependency of its own explains them.
@@ -140,7 +150,7 @@ func (s *Scheduler) judgeSuspect(seconds float64, key ledger.WindowKey) verdict 
 	switch {
 	case suspected.load < minOverloadingCount && (!isLimiting || suspected.load < 2), existing != nil && existing.State == ledger.WindowDraining:
 		return acquitted
-	case suspected.probeAlarmTime > 0 && seconds-suspected.probeAlarmTime >= probeAlarmSeconds:
+	case suspected.hasProbeAlarm(seconds):
 		return verdict{key: key, margin: math.Inf(1), isProbeSignal: true}
 	case !isLimiting && suspected.lateServiceCount < 2 && suspected.lateCount < minSoleCount:
 		return acquitted
@@ -172,7 +182,7 @@ func (s *Scheduler) findOverload(seconds, elapsedSeconds float64) (found verdict
 		if key.IsOwn || suspected.hasWorked || !s.failsProbes(key.Service) {
 			suspected.probeAlarmTime = 0
 		} else if suspected.probeAlarmTime == 0 {
-			suspected.probeAlarmTime = seconds
+			suspected.probeAlarmTime, suspected.probeAlarmCount = seconds, suspected.probeAlarmCount+1
 		}
 		judged := s.judgeSuspect(seconds, key)
 		if judged.isLimiting {

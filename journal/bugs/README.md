@@ -430,3 +430,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [The success of a sibling shortened backoffs under a true manifest](property-sibling-success-shortens-backoffs.md)
 - [One crash after a needless lookup held a service for minutes](random-crash-after-a-needless-lookup.md)
 - [A start of priority 0 was restarted just before it was ready](random-urgent-restart-of-a-resumed-start.md)
+- [Repeated short collapses got no window](random-repeated-short-collapses.md)

@@ -28,3 +28,9 @@ func TestResumedStartOfPriority0IsNotRestarted(t *testing.T) {
 	run.expectTimes("ready app/0", 120)
 	run.expectRecovery(0)
 }
+
+// Each collapse is too short to be diagnosed by itself, because start_timeout ends the starts. Their retries cause the next.
+func TestRepeatedShortCollapsesGetAWindow(t *testing.T) {
+	runWithWindows(t, loadTables(t, overloadedServices+formatClients("app", 1, 20, "depends_on: [db], start_timeout: 60s, max_attempts: 5"),
+		tables{"capacities": "db,5,1.5,10,true"})).expectRecovery(400, "db")
+}
