@@ -97,7 +97,11 @@ func (s *Scheduler) isGroupForming(id region.ServiceID) bool {
 		(len(s.listMissingDependencies(id)) == 0 || !slices.ContainsFunc(service.Instances, hasFailed))
 }
 
+// getLongestTrialInterval lets a long start run its course. After a failed attempt there is none to wait for.
 func (s *Scheduler) getLongestTrialInterval(id region.ServiceID) time.Duration {
+	if s.services[id].startingCount == 0 && s.hasFailedForMissingDependency(id) {
+		return s.speed.ToClock(maxTrialInterval)
+	}
 	return max(s.speed.ToClock(maxTrialInterval), s.GetOverdueDelay(id))
 }
 
@@ -135,9 +139,13 @@ func (s *Scheduler) isTrialDue(now clock.Instant, id region.ServiceID, progress 
 func (s *Scheduler) hasEarlyTrial(id region.ServiceID) bool {
 	service := &s.plan.Services[id]
 	return s.observed.services[id].trialCount < earlyTrialCount && (service.MaxAttempts == 0 || service.Type == manifest.TypeDaemon && service.MaxAttempts > 1) &&
-		slices.ContainsFunc(s.state.ListObservedDependencies(id), func(edge ledger.ObservedEdge) bool {
-			return edge.Evidence == ledger.EvidenceFailedStart && s.isOfPresentRecovery(edge) && s.isMissing(edge.Dependency)
-		})
+		s.hasFailedForMissingDependency(id)
+}
+
+func (s *Scheduler) hasFailedForMissingDependency(id region.ServiceID) bool {
+	return slices.ContainsFunc(s.state.ListObservedDependencies(id), func(edge ledger.ObservedEdge) bool {
+		return edge.Evidence == ledger.EvidenceFailedStart && s.isOfPresentRecovery(edge) && s.isMissing(edge.Dependency)
+	})
 }
 
 // hasCapacityWaiter reports whether any instance has awaitsCapacity, and any start or warmup holds some. A review searches once.

@@ -61,3 +61,11 @@ func TestKnownLongCollapse(t *testing.T) {
 		})
 	}
 }
+
+// app/0 uses its attempts while db is missing. The others boot later and succeed, so the service never fails.
+func TestKnownExhaustedInstanceOfAServingService(t *testing.T) {
+	run := runTraced(t, loadTables(t, twoMachines+`services:
+- {name: db, machines: [m1], start_estimate: 100s}
+- {name: app, machines: [m1, m2, m2], max_attempts: 3}`, tables{"dependencies": "app,db,exit,none", "boot": "m2,120"}))
+	testsupport.ExpectKnownIssue(t, run.InstancesReady < run.InstancesDeclared, "app/0 gets no excused attempt")
+}

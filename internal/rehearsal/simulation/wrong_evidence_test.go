@@ -34,3 +34,13 @@ func TestRepeatedShortCollapsesGetAWindow(t *testing.T) {
 	runWithWindows(t, loadTables(t, overloadedServices+formatClients("app", 1, 20, "depends_on: [db], start_timeout: 60s, max_attempts: 5"),
 		tables{"capacities": "db,5,1.5,10,true"})).expectRecovery(400, "db")
 }
+
+// metrics is progressing, so app gets no early trial.
+func TestTrialAfterACrashDoesNotWaitForALongEstimate(t *testing.T) {
+	run := runTraced(t, loadTables(t, twoMachines+`services:
+- {name: app, machines: [m1], start_estimate: 1h}
+- {name: metrics, machines: [m2], start_estimate: 30m}`, tables{"dependencies": "app,metrics,none,", "durations": "app,0,10,1"}))
+	if starts := run.times["start app/0"]; len(starts) != 2 || starts[1] > 320 {
+		t.Errorf("app/0 starts at %v, expected a trial after 5 minutes", starts)
+	}
+}
