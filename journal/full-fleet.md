@@ -59,7 +59,7 @@ A host sent at most 7 Mbit/s, and a ledger node 317. The nodes' cores were 71% i
 
 **Why the last were last.** 11,041 of the last 11,962 machines waited for power, mostly for instances that serving does not need. The critical chain has 8 services. Its first lost 5 s among the boots, and the other seven 2 s together.
 
-## The two misses
+## The two misses of that run
 
 | suspensions | when | the host's cores |
 | ---: | --- | --- |
@@ -79,9 +79,34 @@ Both therefore come from the CPU time of an agent's start, or from outside. Prof
 
 `lumen status` also printed the site's budget as `1.2×10⁰⁷ W`, which no smaller region had shown.
 
+## After those changes
+
+At commit `3cdef455`, on new hosts and with `--seed 308`. It also has the first versions of [windows](windows.md) and observed edges, which preempted nothing. Before it, 500 machines on 8 cores took 0.993 times their simulation.
+
+| | first run | this run |
+| --- | ---: | ---: |
+| `serving_seconds`; its simulation; the tight bound | 468.4; 461.9; 439.6 | 483.5; 473.2; 461.8 |
+| Ratio to the simulation | 1.014 | 1.022 |
+| Violations; duplicate starts; grants returned | 0; 0; 0.01% | 0; 0; 9 of 2,091,548 |
+| Healthy machines suspended | **414** | **249** |
+| Fresh lookups; one instance's lookups, p99 | 99.95%; 38 ms | 99.95%; 39 ms |
+| From a gate to the first launch, p99: without a limit in either run; in the simulation | **1,045 ms**; 6.9 s | 342 ms; 6.1 s |
+| The agents' CPU seconds | 45,642 | 37,066 |
+| Agent started: 50%, 90%, last | 150, 193, 336 | 155, 195, 335 |
+| First launch | 155, 202, 339 | 160, 200, 338 |
+| Last instance ready: 50% | 462 | 474 |
+| The machines' cores: user, kernel, disk wait, stolen, idle | 10%, 11%, 0.4%, 5%, 74% | 7%, 11%, 0.4%, 5%, 76% |
+| Of the last machines, those that waited for power | 92% | 88% |
+
+The critical chain has 10 services. The first two lost 12 s among the boots, and the others nothing. The regions and hosts differ, so the gain in CPU time is not that of the changes alone.
+
+**What stands in the way.** 248 of the suspensions were on two hosts, from 186 to 210 s. The hypervisor took about half of their cores, and the boots filled the rest, although they launched under 20 instances a second.
+No pacing of launches can prevent that. An agent that decodes only its part of the plan might; so would a longer `--machine-timeout`, at the price of the 9 s within which a dead machine leaves the answers.
+Among the boots, a machine's first launch also follows its agent's start by about 5 s instead of 1.3 s. The watermark probably waits for those hosts' late machines; I did not trace it.
+
 ## Instant services
 
-The same hosts and build, from an empty ledger, with all machines registered before the operator's resume. The leader was frozen at half of the grants, 14.9 s after that; like a power cut, this closes no connection.
+The hosts and build of the first run, from an empty ledger, with all machines registered before the operator's resume. The leader was frozen at half of the grants, 14.9 s after that; like a power cut, this closes no connection.
 
 | | target | measured |
 | --- | --- | --- |
