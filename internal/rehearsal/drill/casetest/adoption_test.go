@@ -139,8 +139,10 @@ func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
 		}
 		restorePower := cluster.BeginMachineFault(scenario.PowerCut, "m1")
 		setBudget(0)
+		requireNoError(t, os.RemoveAll(filepath.Join(shared, "up"))) // db may have started before the power cut
 		restorePower()
 		waitForReason(cluster, "db", "budget")
+		grantCount, startCount := len(cluster.ListInstanceEvents("db/0", history.GrantReceived)), len(cluster.ListInstanceEvents("db/0", history.ProcessStart))
 		holder := findStateHolder(cluster, "m1")
 		restartAgent := cluster.BeginMachineFault(scenario.KillAgent, "m1")
 		if losesHolder {
@@ -152,7 +154,7 @@ func TestExternalGrantOfEarlierAgentIsNotLaunched(t *testing.T) {
 		restartAgent()
 
 		cluster.ExpectRecovery()
-		inherited, start := cluster.WaitForEvent("db/0", history.GrantReceived, 1), cluster.WaitForEvent("db/0", history.ProcessStart, 1)
+		inherited, start := cluster.WaitForEvent("db/0", history.GrantReceived, grantCount+1), cluster.WaitForEvent("db/0", history.ProcessStart, startCount+1)
 		if start.Generation <= inherited.Generation {
 			t.Errorf("db/0 started in generation %d, expected one above the inherited %d", start.Generation, inherited.Generation)
 		}

@@ -120,7 +120,8 @@ func TestDrillObservesOnlyTheEdgeOfAnInstanceThatAsks(t *testing.T) {
 		cluster := drilltest.Start(t, config)
 		cluster.WaitUntil(func() bool { return len(cluster.ListEvents(history.EdgeObserved)) > 0 })
 		cluster.ReleaseStarts()
-		if actual, expected := cluster.ExpectRecovery().Observed, []measure.ObservedEdge{{Service: "app", Dependency: "db"}}; !slices.Equal(actual, expected) {
+		expected := []measure.ObservedEdge{{Service: "app", Dependency: "db", Evidence: "1 start asked for it while it was not ready, and then took too long"}}
+		if actual := cluster.ExpectRecovery().Observed; !slices.Equal(actual, expected) {
 			t.Errorf("observed = %v, expected %v", actual, expected)
 		}
 	})
