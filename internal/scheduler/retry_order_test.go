@@ -24,16 +24,18 @@ services: [`+service+"]")
 			l.advanceTime(maxBackoff)
 			l.reportStarts("app", region.PhaseExited)
 		}
-		largestWave, startingCount := 0, 0
-		for elapsed := time.Second; elapsed <= maxBackoff; elapsed += time.Second {
-			l.advanceTime(time.Second)
+		// A group's quorum takes one pass and its other members the next, so each second that ends at a pass counts.
+		const passInterval = time.Second / 2
+		largestWave, earlierCount, startingCount := 0, 0, 0
+		for elapsed := passInterval; elapsed <= maxBackoff; elapsed += passInterval {
+			l.advanceTime(passInterval)
 			count := l.state.CountMachineStarts(0)
-			if count > 0 && elapsed < maxBackoff*2/3 {
-				t.Fatalf("%d retries after %v", count, elapsed)
+			if count > 0 && (elapsed < maxBackoff*2/3 || isGroup && count <= instanceCount/2) {
+				t.Fatalf("with start_together %t, %d retries after %v", isGroup, count, elapsed)
 			}
-			largestWave, startingCount = max(largestWave, count-startingCount), count
+			largestWave, earlierCount, startingCount = max(largestWave, count-earlierCount), startingCount, count
 		}
-		if startingCount != instanceCount || isGroup && largestWave <= instanceCount/2 || !isGroup && largestWave > instanceCount/8 {
+		if startingCount != instanceCount || isGroup && largestWave != instanceCount || !isGroup && largestWave > instanceCount/8 {
 			t.Errorf("with start_together %t, %d of %d instances have retried, %d of them in one second", isGroup, startingCount, instanceCount, largestWave)
 		}
 	}
