@@ -111,24 +111,28 @@ func TestSlowStartIsNeverStopped(t *testing.T) {
 }
 
 func TestHungStartBehindMachineLimit(t *testing.T) {
-	runWithFields := func(t *testing.T, hungFields string) tracedRun {
-		return runTraced(t, inputs{
+	loadWithFields := func(t *testing.T, hungFields string) Config {
+		return inputs{
 			manifest: oneStartOnM1 + `services:
   - {name: base, machines: [m2]}
   - {name: web, machines: [m1], depends_on: [base]}
   - {name: hung, machines: [m1]` + hungFields + `}`,
 			durations: "hung,0,never,0",
-		}.loadConfig(t))
+		}.loadConfig(t)
 	}
-	t.Run("is reported as a stall if it must not be preempted", func(t *testing.T) {
-		stalls := runWithFields(t, ", type: oneshot").Stalls
-		if len(stalls) != 1 || stalls[0].Service != "web" ||
-			!strings.Contains(stalls[0].Cause, "hung/0") || !strings.Contains(stalls[0].Cause, "max_starts") {
-			t.Errorf("stalls = %+v, expected web behind hung/0 and max_starts", stalls)
-		}
-	})
+	for name, config := range map[string]Config{
+		"oneshot": loadWithFields(t, ", type: oneshot"), "daemon without inference": disableInference(loadWithFields(t, "")),
+	} {
+		t.Run(name+" is reported as a stall", func(t *testing.T) {
+			stalls := runTraced(t, config).Stalls
+			if len(stalls) != 1 || stalls[0].Service != "web" ||
+				!strings.Contains(stalls[0].Cause, "hung/0") || !strings.Contains(stalls[0].Cause, "max_starts") {
+				t.Errorf("stalls = %+v, expected web behind hung/0 and max_starts", stalls)
+			}
+		})
+	}
 	t.Run("ends with start_timeout", func(t *testing.T) {
-		run := runWithFields(t, ", start_timeout: 1m")
+		run := runTraced(t, loadWithFields(t, ", start_timeout: 1m"))
 		run.expectTimes("ready web/0", 90)
 	})
 }
@@ -164,12 +168,16 @@ func TestStartLimitsHoldDuringRecoveryWithFailover(t *testing.T) {
 }
 
 func TestRunContinuesWhileFailingAttemptHoldsLimit(t *testing.T) {
-	runTraced(t, inputs{
-		manifest: oneStartOnM1 + `services:
-  - {name: crash, machines: [m1], priority: 0, type: oneshot}
+	loadWithType := func(crashType string) Config {
+		return inputs{
+			manifest: oneStartOnM1 + `services:
+  - {name: crash, machines: [m1], priority: 0, type: ` + crashType + `}
   - {name: web, machines: [m1]}`,
-		durations: "crash,0,600,always",
-	}.loadConfig(t)).expectTimes("ready web/0", 630)
+			durations: "crash,0,600,always",
+		}.loadConfig(t)
+	}
+	runTraced(t, loadWithType("oneshot")).expectTimes("ready web/0", 630)
+	runTraced(t, disableInference(loadWithType("daemon"))).expectTimes("ready web/0", 630)
 }
 
 func TestCrashLoopsDoNotStarveLowerPriority(t *testing.T) {
