@@ -188,10 +188,20 @@ func (s *Scheduler) concludeSuspicion(now clock.Instant, id region.InstanceID, s
 	switch {
 	case s.isMissing(suspected.Dependency):
 		s.refutePair(suspected.ServicePair)
+		s.resetOutranked(suspected.Dependency)
 	case suspected.isRepeated && s.isLate(now, id, suspected) && s.isAttributable(suspected):
 		suspected.isConfirmed = true
 	case !suspected.isConfirmed:
 		s.removeSuspicion(suspected.ServicePair)
+	}
+}
+
+// resetOutranked has the next review compare the suspects of a dependency again, since the better one may be refuted.
+func (s *Scheduler) resetOutranked(dependency region.ServiceID) {
+	for id := range s.observed.suspecting.EachSet() {
+		if other := s.findSuspicion(ledger.ServicePair{Service: region.ServiceID(id), Dependency: dependency}); other != nil {
+			other.isOutranked = false
+		}
 	}
 }
 

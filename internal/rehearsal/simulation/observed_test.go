@@ -265,6 +265,16 @@ func TestLateBystanderGetsNoEdgeAfterTheBetterSuspectIsReady(t *testing.T) {
 	runTraced(t, config).expectObserved("app db")
 }
 
+// bystander has more starts beside the lookups, but becomes ready without db.
+func TestRefutedSuspectLeavesTheEdgeToTheTrueClient(t *testing.T) {
+	config := loadTables(t, twoMachines+`services:
+- {name: db, machines: [m1], start_estimate: 200s}
+- {name: app, machines: [m2], start_estimate: 30s}
+- {name: bystander, machines: [m2, m2], start_estimate: 15s}`, tables{"dependencies": "app,db,wait,"})
+	config.HidesLookupSenders = true
+	runTraced(t, config).expectObserved("app db")
+}
+
 // The lookups of small are ascribed to app, which has more machines.
 func TestHungStartIsRestartedOnAmbiguousLookups(t *testing.T) {
 	config := loadTables(t, twoMachines+`services:
