@@ -46,6 +46,23 @@ func TestSystemdAcceptsUnitsThatLeaveInstancesRunning(t *testing.T) {
 	}
 }
 
+// A container, RT_GROUP_SCHED or a missing CAP_SYS_NICE makes chrt and ionice fail.
+func TestAgentUnitStartsWhereRealTimeIsForbidden(t *testing.T) {
+	unit := readFiles(t, "deploy/systemd/lumen-agent.service")
+	for _, setting := range []string{"CPUSchedulingPolicy=", "IOSchedulingClass="} {
+		if strings.Contains(unit, "\n"+setting) {
+			t.Errorf("lumen-agent.service sets %s, which fails the unit on such a host", setting)
+		}
+	}
+	_, script, _ := strings.Cut(unit, "\nExecStart=/bin/sh -c '")
+	script, _, _ = strings.Cut(strings.ReplaceAll(script, "$$", "$"), "'")
+	const failingCommands = "chrt() { return 1; }; ionice() { return 1; }; "
+	output, err := exec.CommandContext(t.Context(), "/bin/sh", "-c", failingCommands+script, "sh", "echo", "started").CombinedOutput()
+	if err != nil || string(output) != "started\n" {
+		t.Errorf("ExecStart= printed %q with error %v, expected it to run its arguments", output, err)
+	}
+}
+
 // The scripts in tests/regression show the effect of these settings under real systemd and a real API server.
 func TestShippedFilesKeepTheirSettings(t *testing.T) {
 	for name, settings := range map[string][]string{
