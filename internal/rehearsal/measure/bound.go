@@ -7,6 +7,7 @@ import (
 
 	"lumen.example/lumen.git/internal/base/region"
 	"lumen.example/lumen.git/internal/manifest"
+	"lumen.example/lumen.git/internal/rehearsal/scenario"
 	"lumen.example/lumen.git/internal/rehearsal/verify/topology"
 )
 
@@ -49,7 +50,7 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 			if service.MaxAttempts > 0 {
 				retryCount = min(retryCount, service.MaxAttempts-1)
 			}
-			failed = append(failed, addTimes(min(relaunch, addTimes(launch, sumRetries(attempt, retryCount))), attempt))
+			failed = append(failed, addTimes(min(relaunch, addTimes(launch, s.sumRetries(id, attempt, retryCount))), attempt))
 		}
 		ready[index] = never
 		if !succeeds {
@@ -57,7 +58,7 @@ func (s *idealSchedule) scheduleService(id region.ServiceID) {
 		}
 		lastLaunch := relaunch
 		if !exceedsAttempts(service, int(start.Failures)) {
-			lastLaunch = min(relaunch, addTimes(launch, sumRetries(attempt, int(start.Failures))))
+			lastLaunch = min(relaunch, addTimes(launch, s.sumRetries(id, attempt, int(start.Failures))))
 		}
 		ready[index] = addTimes(lastLaunch, attempt)
 		if ready[index] != never {
@@ -152,7 +153,12 @@ func findTightestLimit(layout *topology.Topology, id region.ServiceID) int {
 }
 
 // sumRetries returns the time of failureCount failed attempts and the backoff after each.
-func sumRetries(attempt time.Duration, failureCount int) time.Duration {
+// An excused attempt has none, and a lookup or an overload may excuse any.
+func (s *idealSchedule) sumRetries(id region.ServiceID, attempt time.Duration, failureCount int) time.Duration {
+	sendsLookups := func(row scenario.Dependency) bool { return row.Service == id && row.SendsLookups }
+	if failureCount > 0 && (len(s.unprepared.Capacities) > 0 || slices.ContainsFunc(s.unprepared.Dependencies, sendsLookups)) {
+		return min(time.Duration(failureCount), never/max(attempt, 1)) * attempt
+	}
 	var total time.Duration
 	for backoff := initialBackoff; failureCount > 0 && backoff < maximumBackoff; backoff *= 2 {
 		total = addTimes(total, addTimes(attempt, backoff))

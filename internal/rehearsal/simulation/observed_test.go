@@ -287,6 +287,15 @@ func TestHungStartIsRestartedOnAmbiguousLookups(t *testing.T) {
 	run.expectRecovery(1)
 }
 
+// The lookups during each absence of db excuse failed attempts that have another cause.
+func TestExcusedAttemptsDoNotBeatTheBound(t *testing.T) {
+	run := runTraced(t, loadTables(t, twoMachines+"services:\n- {name: db, machines: [m1], start_estimate: 5s}\n- {name: app, machines: [m2], start_estimate: 2s}",
+		tables{"dependencies": "app,db,none,", "durations": "app,0,2,8", "faults": "{at: 27s, action: kill_instance, service: db}"}))
+	if *run.BoundSeconds != 9*2 || *run.SettledSeconds < *run.BoundSeconds {
+		t.Errorf("expected a bound of 9 attempts without backoffs, and a longer run:\n%s", formatResult(run.Result))
+	}
+}
+
 func TestDisabledInferenceObservesNothing(t *testing.T) {
 	run := runTraced(t, disableInference(loadTables(t, formatPair("start_estimate: 100s", ""), tables{"dependencies": "app,db,hang,"})))
 	if !reflect.DeepEqual(run.Observed, []measure.ObservedEdge{}) || run.PreemptionCount > 0 {
