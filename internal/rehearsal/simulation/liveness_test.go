@@ -48,8 +48,8 @@ type livenessRun struct {
 	launchTimes                  map[region.InstanceID]clock.Instant
 	preemptionCount, repeatCount int
 	survivors                    survivors
-	// hasInferredWaits replaces quietTimeout by maxRecoveryTime, since trials and spare times last longer.
-	hasInferredWaits bool
+	// maxInferredWait adds to quietTimeout, since trials and spare times double.
+	maxInferredWait time.Duration
 }
 
 // runUntilReady runs until the faults have ended and every expected instance is ready, and returns those that are not.
@@ -106,7 +106,7 @@ func (r *livenessRun) waitUntilReady(expected []region.InstanceID, neededMembers
 		}
 		missing := slices.DeleteFunc(slices.Clone(expected), func(id region.InstanceID) bool { return r.emulator.GetState(id).Phase.IsReady() })
 		if r.faults.scheduledCount+len(r.faults.waiting) == 0 &&
-			(len(missing) == 0 || r.now.Sub(r.lastEventTime) > quietTimeout && !r.hasInferredWaits || r.now.Sub(0) > timeLimit) {
+			(len(missing) == 0 || r.now.Sub(r.lastEventTime) > quietTimeout+r.maxInferredWait || r.now.Sub(0) > timeLimit) {
 			return missing
 		}
 	}

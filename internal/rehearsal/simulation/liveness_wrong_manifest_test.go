@@ -70,7 +70,9 @@ func (w wrongManifest) checkLiveness(seed uint64) livenessResult {
 	config := NewConfig(g.declared, played)
 	config.Seed = seed
 	run := newLivenessRun(config)
-	run.hasInferredWaits = w.hasEdges || w.hasCapacities
+	if w.hasEdges || w.hasCapacities {
+		run.maxInferredWait = 4 * time.Minute
+	}
 	if g.IntN(4) == 0 {
 		kinds := chooseOneOf(g, ledger.InferenceObservedEdges, ledger.InferenceWindows, ledger.AllInferences)
 		run.scheduleControl(g.drawSeconds(period.Seconds()), ledger.Control{Action: ledger.ActionDisableInference, Inferences: kinds})
