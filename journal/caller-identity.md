@@ -45,7 +45,7 @@ Callers without a cgroup remain: tasks, scripts, guests, and the pods of the thi
 The script that found the bug emulates a pod as `lumen wait && exec server`, in the cgroup of the test. That is also how a start script is written, so the call names its parent, which counts once it holds the listener.
 A first version took that parent as proof that the caller exists. In the sync's test it was a supervisor that closed the listener and stayed, and the grant never closed. Its end now ends the caller, and its presence proves nothing.
 
-For the rest, the search is replaced by an order: a failing instance passes to a later caller. That cannot find the survivor of a scale-down, which needs `--exited`. A later caller that has ended silently also takes the instance of a live one that fails briefly, and keeps it (`gated/141`).
+For the rest, the search is replaced by an order: a failing instance passes to a later caller. That cannot find the survivor of a scale-down, which needs `--exited`. The order alone [gave a live caller's instance to one that had ended](bugs/gated-141-ended-successor.md), so an unidentified successor must first pass the probe.
 
 ## Namesakes
 

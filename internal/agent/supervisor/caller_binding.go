@@ -24,6 +24,7 @@ type callerBindings struct {
 	// calledTargets have had a caller whose end the kernel shows. After that end, whatever answers there is another program.
 	calledTargets   []probeTarget
 	scriptListeners []scriptListener
+	successorProbes map[region.InstanceID]*successorProbe
 	isWatching      bool // see startWatchingCallers
 }
 

@@ -73,24 +73,34 @@ func TestPassedCallerGetsOnlyTheInstanceWithItsPort(t *testing.T) {
 	}
 }
 
-func TestFailingUnidentifiedCallerLosesItsInstanceOnlyToALaterOne(t *testing.T) {
+func TestFailingUnidentifiedCallerLosesItsInstanceOnlyToALaterOneThatPassesTheProbe(t *testing.T) {
 	t.Parallel()
-	m := newTestMachine(t, newPodSpec(1))
+	earlier, port := listenAsPod(t, "earlier")
+	m := newTestMachine(t, newPodSpec(port))
 	m.reopen()
-	m.NotePassedCaller(newDeletedPod("earlier"))
-	m.NotePassedCaller(newDeletedPod("first"))
-	for _, step := range []struct {
-		phase            region.Phase
-		caller, expected string
-	}{{region.PhaseUnobserved, "", "first"}, {region.PhaseObserved, "later", "first"}, {region.PhaseUnobserved, "", "later"}, {region.PhaseUnobserved, "", "later"}} {
-		m.MatchCallers([]region.InstanceState{buildRow(0, step.phase)})
-		if step.caller != "" {
-			m.NotePassedCaller(newDeletedPod(step.caller))
-		}
-		if actual := m.getObservedID(0); actual != step.expected {
-			t.Fatalf("caller ID after %+v = %q", step, actual)
+	expectCaller := func(phase region.Phase, expected string) {
+		t.Helper()
+		m.MatchCallers([]region.InstanceState{buildRow(0, phase)})
+		time.Sleep(100 * time.Millisecond) // 10 intervals of the probe
+		if actual := m.getObservedID(0); actual != expected {
+			t.Fatalf("caller ID in the phase %v = %q, expected %q", phase, actual, expected)
 		}
 	}
+	m.NotePassedCaller(earlier)
+	m.NotePassedCaller(newDeletedPod("first"))
+	expectCaller(region.PhaseUnobserved, "first")
+	later := CallerRecord{Service: "db", ID: "later", Address: netip.MustParseAddr("127.0.0.10")}
+	m.NotePassedCaller(later)
+	m.NotePassedCaller(newDeletedPod("ended"))
+	expectCaller(region.PhaseUnobserved, "first")
+	expectCaller(region.PhaseObserved, "first")
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(later.Address, port).String())
+	requireSuccess(t, err)
+	defer listener.Close()
+	expectCaller(region.PhaseObserved, "first")
+	m.MatchCallers([]region.InstanceState{buildRow(0, region.PhaseUnobserved)})
+	waitUntil(t, "the later caller that listens", func() bool { return m.getObservedID(0) == "later" })
+	expectCaller(region.PhaseUnobserved, "later")
 }
 
 func TestScaleDownGivesTheRemainingInstanceTheRemainingPod(t *testing.T) {
@@ -225,12 +235,15 @@ func TestReplacedCallerOfAnUnreadyGrantIsForgotten(t *testing.T) {
 	caller.CallerRecord = newDeletedPod("deleted")
 	m.LaunchForCaller(firstGrant, caller)
 	awaitRelease()
-	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseUnready}})
 	m.NotePassedCaller(live)
+	m.NotePassedCaller(CallerRecord{Service: "db", ID: "ended", Address: netip.MustParseAddr("127.0.0.10")})
+	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseUnready}})
 	m.expectPhases(region.PhaseExited)
 	if m.hasPassedCaller(caller.CallerRecord) {
 		t.Fatal("the former caller is kept")
 	}
+	m.MatchCallers([]region.InstanceState{{Grant: firstGrant, Phase: region.PhaseExited}})
+	waitUntil(t, "the caller that listens", func() bool { return m.getObservedID(0) == "live" })
 }
 
 // P5, with a plan and a pod of the third release.

@@ -52,6 +52,7 @@ func (s *Supervisor) listCallerPorts(caller CallerRecord) []uint16 {
 }
 
 // replaceUnidentifiedCallers gives each spare caller the failing instance of the oldest unidentified caller before it.
+// A spare caller that is unidentified too must first pass the probe.
 func (s *Supervisor) replaceUnidentifiedCallers() {
 	getCallOrder := func(row region.InstanceState) int { // that of a grant is the first
 		return slices.IndexFunc(s.bindings.passed, s.getRowCaller(row).isSameCaller)
@@ -63,17 +64,24 @@ func (s *Supervisor) replaceUnidentifiedCallers() {
 	})
 	slices.SortStableFunc(failingRows, func(a, b region.InstanceState) int { return getCallOrder(a) - getCallOrder(b) })
 	var successors []CallerRecord // a grant closes before its successor gets the instance
+	candidatesByInstance := map[region.InstanceID][]CallerRecord{}
 	for _, row := range failingRows {
-		spares := s.listSpareCallers(s.getRowCaller(row).Service)
-		index := slices.IndexFunc(spares, func(spare CallerRecord) bool {
+		candidates := slices.DeleteFunc(s.listSpareCallers(s.getRowCaller(row).Service), func(spare CallerRecord) bool {
 			isLater := slices.Index(s.bindings.passed, spare) > getCallOrder(row) && !s.hasOpenGrant(spare)
-			return (isLater || spare.isIdentified()) && !slices.Contains(successors, spare) && s.fitsRow(row.Instance, spare)
+			return !isLater && !spare.isIdentified() || slices.Contains(successors, spare) || !s.fitsRow(row.Instance, spare)
+		})
+		index := slices.IndexFunc(candidates, func(spare CallerRecord) bool {
+			return spare.isIdentified() || s.hasPassedAsSuccessor(row.Instance, spare)
 		})
 		if index >= 0 {
-			successors = append(successors, spares[index])
-			s.transferRow(row, spares[index])
+			successors = append(successors, candidates[index])
+			s.transferRow(row, candidates[index])
+		}
+		if index < 0 || row.Phase.IsOpen() && !candidates[index].isIdentified() { // the result counts until the grant has closed
+			candidatesByInstance[row.Instance] = candidates
 		}
 	}
+	s.setSuccessorCandidates(candidatesByInstance)
 }
 
 func (s *Supervisor) hasOpenGrant(caller CallerRecord) bool {
@@ -86,6 +94,7 @@ func (s *Supervisor) transferRow(row region.InstanceState, successor CallerRecor
 		if !row.Phase.IsUnready() {
 			s.keepGrantedCaller(a)
 		}
+		s.promoteCaller(successor) // a later caller, which may have ended, would get the free instance
 		a.gated.exited.set()
 		return
 	}
