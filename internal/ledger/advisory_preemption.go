@@ -107,6 +107,19 @@ func (s *State) applyAdvisoryPreemption(preemption AdvisoryPreemption) {
 	})
 }
 
+// withdrawAdvisoryPreemptions ends the orders that rest on kinds. PreemptionCount stays, because an agent may have sent the signal.
+func (s *State) withdrawAdvisoryPreemptions(kinds Inferences) {
+	for machine := range region.MachineID(len(s.machines)) {
+		for _, grant := range s.ListAdvisoryPreemptions(machine) {
+			if instance := s.GetInstance(grant.Instance); instance.AdvisoryPreemption.Inference()&kinds != 0 {
+				instance.AdvisoryPreemption = 0
+				s.setInstance(grant.Instance, instance)
+				s.changes.Assignments = append(s.changes.Assignments, machine)
+			}
+		}
+	}
+}
+
 // ListAdvisoryPreemptions returns the starts that the agent of a machine is asked to end.
 func (s *State) ListAdvisoryPreemptions(machine region.MachineID) []region.Grant {
 	return s.selectGrants(machine, s.advisoryPreemptionCount, func(instance Instance) bool { return instance.AdvisoryPreemption != 0 })

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,32 @@ func TestAdvisoryPreemptionIsRefused(t *testing.T) {
 			batch := l.buildAdvisoryBatch("app/0", PreemptionOverload, time.Hour)
 			prepare(l, &batch)
 			l.expectAdvisoryPreemption(batch, 0)
+		})
+	}
+}
+
+func TestControlWithdrawsAnAdvisoryPreemption(t *testing.T) {
+	for name, test := range map[string]struct {
+		control       Control
+		expectedCount int
+	}{
+		"pause":                  {Control{Action: ActionPause}, 0},
+		"disable windows":        {Control{Action: ActionDisableInference, Inferences: InferenceWindows}, 0},
+		"disable observed edges": {Control{Action: ActionDisableInference, Inferences: InferenceObservedEdges}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newRunningLedger(t, inferenceManifest)
+			l.expectWave("app/0")
+			l.expectAdvisoryPreemption(l.buildAdvisoryBatch("app/0", PreemptionOverload, 0), 1)
+			changes := l.applyBatch(Batch{Controls: []Control{test.control}})
+			if test.expectedCount == 0 && !slices.Contains(changes.Assignments, m1) {
+				t.Errorf("changed assignments = %v, expected that of m1", changes.Assignments)
+			}
+			l.submitControl(ActionResume, "region")
+			l.switchInferences(ActionEnableInference, AllInferences)
+			if orders := l.ListAdvisoryPreemptions(m1); len(orders) != test.expectedCount || l.getRecord("app/0").PreemptionCount != 1 {
+				t.Errorf("orders = %v and record = %+v, expected %d orders and a PreemptionCount of 1", orders, l.getRecord("app/0"), test.expectedCount)
+			}
 		})
 	}
 }

@@ -138,6 +138,9 @@ func (s *State) IsPaused() bool { return s.isPaused }
 func (s *State) setPaused(isPaused bool) {
 	s.changes.ModeChanged = s.changes.ModeChanged || s.isPaused != isPaused
 	s.isPaused = isPaused
+	if isPaused {
+		s.withdrawAdvisoryPreemptions(AllInferences)
+	}
 }
 
 func (s *State) checkSupervising(*Control) error {

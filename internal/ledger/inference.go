@@ -91,6 +91,7 @@ func (s *State) applyEnableInference(control *Control) {
 func (s *State) setDisabledInferences(disabled Inferences) {
 	s.changes.InferencesChanged = s.changes.InferencesChanged || disabled != s.disabledInferences
 	s.disabledInferences = disabled
+	s.withdrawAdvisoryPreemptions(disabled)
 	if disabled&InferenceWindows != 0 {
 		s.discardWindows()
 	}
