@@ -30,6 +30,8 @@ const (
 	ActionAllowOn
 	ActionDisableInference
 	ActionEnableInference
+	// ActionWarn only records its event. It is the leader's, and no operator can request it.
+	ActionWarn
 )
 
 // actionRule defines one Action.
@@ -62,6 +64,8 @@ var (
 
 		ActionDisableInference: {"disable_inference", regionKind, (*State).checkInferences, (*State).applyDisableInference},
 		ActionEnableInference:  {"enable_inference", regionKind, (*State).checkInferences, (*State).applyEnableInference},
+
+		ActionWarn: {"warn", regionKind, (*State).checkWarning, func(*State, *Control) {}},
 	}
 )
 
@@ -146,6 +150,13 @@ func (s *State) setPaused(isPaused bool) {
 func (s *State) checkSupervising(*Control) error {
 	if s.isStandby {
 		return errors.New("the region is in standby, where its normal scheduler owns the instances")
+	}
+	return nil
+}
+
+func (s *State) checkWarning(*Control) error {
+	if !s.HasRules(Version4) {
+		return errors.New("a warning needs entry version 4")
 	}
 	return nil
 }

@@ -45,9 +45,22 @@ func (s *State) IsLostRevision(revision plan.Revision) bool {
 }
 
 // BuildLostMoveControls returns a stop for each instance that may also run where a lost version places it. Each takes effect once, so
-// that an operator can end it.
+// that an operator can end it. If the plans cannot be compared, it returns that error, and a warning if all nodes can decode one.
 func (s *State) BuildLostMoveControls(lost *plan.Plan) (controls []Control, _ error) {
 	moves, err := plan.ListLostMoves(s.plan, lost)
+	if err != nil {
+		warning := Control{
+			Action: ActionWarn, Detail: "no instance is held; stop each one that the lost versions have moved, or it can run twice",
+			Attribution: Attribution{
+				RequestID: RequestID(fmt.Sprintf("lost-plan-%s", lost.Revision)), Actor: SystemActor,
+				Reason: fmt.Sprintf("the moves that lumen recover has lost are unknown: %v", err),
+			},
+		}
+		if s.CheckControl(&warning) == nil {
+			controls = append(controls, warning)
+		}
+		return controls, err
+	}
 	isAccounted := make(map[string]bool, len(s.machines))
 	for id := range s.machines {
 		isAccounted[strings.ToLower(s.plan.Machines[id].Name)] = !s.machines[id].IsUnaccounted
@@ -65,5 +78,5 @@ func (s *State) BuildLostMoveControls(lost *plan.Plan) (controls []Control, _ er
 			},
 		})
 	}
-	return controls, err
+	return controls, nil
 }

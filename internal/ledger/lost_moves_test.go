@@ -77,6 +77,32 @@ func TestInstanceOfALostMoveIsStoppedOnceAndStaysHeld(t *testing.T) {
 	}
 }
 
+func TestIncomparableLostPlanGivesOneWarning(t *testing.T) {
+	formatManifest := func(instances string) string {
+		return regiontest.TwoMachines + "services: [{name: db, machines: [" + instances + "]}]"
+	}
+	// The second row has its own directory in the recovered plan, and that of the first in the lost one.
+	successor := plan.NewSuccessor(regiontest.CompilePlan(t, formatManifest("{machine: m1, port: 80}")).WithoutUIDs(), 1)
+	successor.KeepLegacyFormat()
+	successor.Declare(regiontest.CompilePlan(t, formatManifest("{machine: m1, port: 81}")), true)
+	lost, err := successor.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := newRunningLedger(t, formatManifest("{machine: m1, port: 80}, {machine: m1, port: 81}"))
+	l.State.plan = l.plan.WithoutUIDs()
+	for _, expectedCount := range []int{1, 0} {
+		controls, err := l.BuildLostMoveControls(lost)
+		if events := l.applyBatch(Batch{Controls: controls}).Events; err == nil || len(events) != expectedCount {
+			t.Fatalf("error = %v and events = %+v, expected an error and %d events", err, events, expectedCount)
+		}
+	}
+	l.applyBatch(Batch{Version: Version3, TermStart: TermStartCold})
+	if controls, _ := l.BuildLostMoveControls(lost); len(controls) > 0 {
+		t.Errorf("controls = %+v beside a node of entry version 3, expected none", controls)
+	}
+}
+
 func TestLostMoveInStandbyOnlyHoldsItsInstance(t *testing.T) {
 	l, lost := newLedgerWithLostMove(t)
 	l.applyBatch(Batch{Controls: []Control{{Action: ActionHandover, IsForced: true}}})

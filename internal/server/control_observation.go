@@ -68,7 +68,7 @@ func (r *Replica) recordControls(now clock.Instant, changes *ledger.Changes) {
 			event.Domain, event.Budget = region.DomainID(control.Target.ID), control.Budget
 		case ledger.ActionDisableInference, ledger.ActionEnableInference:
 			event.Digest = uint64(control.Inferences)
-		case ledger.ActionAllowOn:
+		case ledger.ActionAllowOn, ledger.ActionWarn:
 			continue
 		case ledger.ActionWaive:
 			for _, edge := range state.ListWaivedEdges(&control) {

@@ -55,7 +55,7 @@ func (p *process) sampleUnaccountedAgents() (targets []agentclient.Target) {
 	return column.Map(machines[:min(len(machines), lostPlanSampleSize)], func(id region.MachineID) agentclient.Target { return agentclient.Locate(active, id) })
 }
 
-// stopLostMoves returns nil once the stops are committed.
+// stopLostMoves returns nil once the stops are committed, or the warning that the plans cannot be compared: a repeat would fail too.
 func (p *process) stopLostMoves(ctx context.Context, holder agentclient.Target, revision plan.Revision) error {
 	lost, err := p.newAgentClient().FetchPlan(ctx, holder)
 	if err != nil {
@@ -64,9 +64,12 @@ func (p *process) stopLostMoves(ctx context.Context, holder agentclient.Target, 
 		return errPlanChanged
 	}
 	state, _, _ := p.copyLedger()
-	controls, err := state.BuildLostMoveControls(lost)
-	if err != nil || len(controls) == 0 {
-		return err
+	controls, comparisonError := state.BuildLostMoveControls(lost)
+	if comparisonError != nil {
+		p.Logger.Error("the moves that lumen recover has lost are unknown; stop their instances, or they can run twice", "error", comparisonError)
+	}
+	if len(controls) == 0 {
+		return nil
 	}
 	_, failure := p.commitCommand(ctx, func(leader *coordinator.Coordinator) {
 		if leader.State().Plan() != state.Plan() {

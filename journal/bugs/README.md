@@ -422,6 +422,7 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [A preempted start whose shell had exited never ended](reading-preempted-wrapper-holds-grant.md)
 - [A caller that had ended took the instance of a live one](gated-141-ended-successor.md)
 - [An advisory preemption outlasted a pause](reading-advisory-preemption-after-pause.md)
+- [The leader kept comparing plans that it cannot compare](reading-incomparable-lost-plan.md)
 - [An advisory preemption outlasted a handover](reading-advisory-preemption-after-handover.md)
 - [A lookup was attributed to the wrong instance](reading-lookup-of-the-wrong-instance.md)
 - [An adopted pod got no instance of its own service](reading-adopted-pod-has-another-kind.md)

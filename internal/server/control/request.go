@@ -58,7 +58,7 @@ func computeRequestDigest(actor string, body any) (uint64, error) {
 // Resolve returns the command that a request asks for, without its Attribution and Detail.
 func Resolve(state *ledger.State, request *client.Control) (command ledger.Control, err error) {
 	action, isKnown := ledger.ParseAction(string(request.Action))
-	if !isKnown {
+	if !isKnown || action == ledger.ActionWarn {
 		return command, fmt.Errorf("action %q is unknown", request.Action)
 	}
 	command = ledger.Control{Action: action, KeepsDependents: request.Only, IsForced: request.Force, ReleasesPower: request.Release}
