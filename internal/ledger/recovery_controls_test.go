@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lumen.example/lumen.git/internal/base/region"
+	"lumen.example/lumen.git/internal/testsupport"
 	"lumen.example/lumen.git/internal/testsupport/regiontest"
 )
 
@@ -63,6 +64,19 @@ func TestRecoveryKeepsStandbyUnlessMachinesShowItsEnd(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownLostArmLeavesAMachineWithoutGrantsToItsScheduler(t *testing.T) {
+	l := newRunningLedger(t, lifetimeRegion)
+	l.expectControl(Control{Action: ActionHandover, IsForced: true}, true)
+	backup, err := RestoreState(l.plan, l.CaptureSnapshot().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.submitControl(ActionArm, "region")
+	l.startRecoveredLedger(l.buildRecoverySnapshot(backup).KeepStandby(l.plan, backup, []region.MachineID{m2}))
+	l.registerMachines(1)
+	testsupport.ExpectKnownIssue(t, l.machines[m1].Owner == OwnerScheduler, "the gate of m1 can open although the region was armed")
 }
 
 func TestGateThatWasOpenAtAnArmShowsNoLaterHandover(t *testing.T) {
