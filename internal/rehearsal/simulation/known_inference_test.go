@@ -18,6 +18,9 @@ func TestKnownPreemptionOfHealthyStarts(t *testing.T) {
 		"many slow replicas": {
 			overloadedServices + formatClients("store", 1, 20, "depends_on: [dns]"), tables{"durations": formatSlowStarts("store-0", 20)},
 		},
+		"many slow replicas without a dependency": {
+			overloadedServices + formatClients("store", 1, 100, "priority: 1"), tables{"durations": formatDurations("store-0", 100, "900")},
+		},
 		"a slow start with one needless lookup": {
 			twoMachines + "services:\n- {name: db, machines: [m1]}\n- {name: metrics, machines: [m2], start_estimate: 200s}",
 			tables{"durations": "db,0,600", "dependencies": "db,metrics,none,"},

@@ -118,7 +118,7 @@ func TestWindowBoundsAServiceWhoseOverloadedDependencyIsUndeclared(t *testing.T)
 	for _, keys := range []string{"depends_on: [dns]", "depends_on: [{service: db, kind: soft}]", "priority: 2"} {
 		clients := formatClients("app", 1, 200, keys) + formatClients("other", 1, 100, "depends_on: [dns], max_starts: 10")
 		rows := tables{"capacities": "db,40,1.5", "dependencies": "app-0,db,wait,none"}
-		runWithWindows(t, loadTables(t, overloadedServices+clients, rows)).expectRecovery(500, "app-0")
+		runWithWindows(t, loadTables(t, overloadedServices+clients, rows)).expectRecovery(450, "app-0")
 	}
 }
 
