@@ -90,7 +90,7 @@ func TestIncomparableLostPlanGivesOneWarning(t *testing.T) {
 		t.Fatal(err)
 	}
 	l := newRunningLedger(t, formatManifest("{machine: m1, port: 80}, {machine: m1, port: 81}"))
-	l.State.plan = l.plan.WithoutUIDs()
+	l.plan = l.plan.WithoutUIDs()
 	for _, expectedCount := range []int{1, 0} {
 		controls, err := l.BuildLostMoveControls(lost)
 		if events := l.applyBatch(Batch{Controls: controls}).Events; err == nil || len(events) != expectedCount {
