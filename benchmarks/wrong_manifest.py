@@ -91,6 +91,10 @@ def divide(numerator: float | None, denominator: float | None) -> float | None:
     return round(numerator / denominator, 3) if numerator is not None and denominator else None
 
 
+def get_longest_collapse_seconds(report: Report) -> int:
+    return round(max(((collapse["end_seconds"] or report["end_seconds"]) - collapse["begin_seconds"] for collapse in report["collapses"]), default=0))
+
+
 def list_unserved(report: Report) -> set[str]:
     return {name for cause in report["root_causes"] for name in cause["unserved"]}
 
@@ -139,13 +143,12 @@ def measure_region(arguments: argparse.Namespace, errors: str, profile: str, see
         actual = simulate_recoveries(arguments, [arguments.lumen, *arguments.flags], directory / "region.yaml")
         row, details = compare_edges(directory, actual, reference)
     details["needlessly unserved"] = list_unserved(actual) - list_unserved(reference)
-    collapse_seconds = [(collapse["end_seconds"] or actual["end_seconds"]) - collapse["begin_seconds"] for collapse in actual["collapses"]]
     row |= {
         "errors": errors.replace(",", "+"), "profile": profile, "seed": seed, "seconds": actual["settled_seconds"], "reference_seconds": reference["settled_seconds"],
         "ratio": divide(actual["settled_seconds"], reference["settled_seconds"]), "priority0_ratio": divide(actual["priority0_seconds"], reference["priority0_seconds"]),
         "second_ratio": divide(actual["second"]["settled_seconds"], reference["second"]["settled_seconds"]),
         "second_priority0_ratio": divide(actual["second"]["priority0_seconds"], reference["second"]["priority0_seconds"]),
-        "needlessly_unserved": len(details["needlessly unserved"]), "longest_collapse_seconds": round(max(collapse_seconds, default=0)),
+        "needlessly_unserved": len(details["needlessly unserved"]), "longest_collapse_seconds": get_longest_collapse_seconds(actual),
         "breaker_trips": len(actual["breaker_trips"]), "reference_breaker_trips": len(reference["breaker_trips"]), "attempt_count": actual["attempt_count"],
         "preemption_count": actual["preemption_count"], "reference_preemption_count": reference["preemption_count"],
         "violations": actual["verdict"]["violations"] + reference["verdict"]["violations"],

@@ -109,6 +109,7 @@ One entry for each key design decision: the problem, the options with their numb
 - [Scenarios that contradict the manifest](true-scenarios.md)
 - [Windows against overloaded dependencies](windows.md)
 - [A real herd behind PostgreSQL](postgres-herd.md)
+- [Inference on regions of other shapes](inference-on-other-shapes.md)
 - [The builds behind the first release's figures](measured-builds.md)
 - [Figures of the first release](first-release-figures.md)
 - [Where the time went at b72c9077](starting-point.md)

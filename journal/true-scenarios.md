@@ -43,7 +43,7 @@ The recharge below each parent is now at most the 2% that its breaker tolerates.
 
 ## Results
 
-Simulated at a tenth of the full size, for at most 3 h, with a scheduler that has no window, observed edge or meter: `benchmarks/wrong_manifest.py --seeds 1 2 3 4 5`. `benchmarks/wrong_manifest.csv` has each run. None broke a promise.
+Simulated at a tenth of the full size, for at most 3 h, with a scheduler that has no window, observed edge or meter: `benchmarks/wrong_manifest.py --seeds 1 2 3 4 5`. `benchmarks/wrong_manifest.csv` has each run. Both are from commit `9ac327e6`; the generator has changed since, so these seeds now give other regions. None broke a promise.
 
 | errors | meet the target | serve | ratio where they do | services unserved, of 1,800 | trips | longest collapse, s | `true-region.yaml`, s |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
