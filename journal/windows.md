@@ -68,6 +68,20 @@ Each was seen on tuning seeds or in hand-written regions. Most were fixed togeth
 | 4 s of failing probes, and 8 late starts, suffice | A pause of 30 s cost 2.7 times, and 8 replaying replicas 1.6 times | 20 s, and 16 of one service |
 | The fit follows services that need far less than their estimates | One that needed all of its estimate would have looked late | The fit has a floor |
 
+## Stragglers among hung starts
+
+This is open (`TestKnownRepeatedCutsUnderHungStarts`). In a simulation of `lumen generate --errors edges --seed 201`, the last 36 starts, hung ones and stragglers, cut a window on `dns` at 3,408 s. There are three causes:
+
+1. With nothing else starting, the late starts of 24 services add up to an overload, and no finished start clears it.
+2. Hung starts fill the window, and are no progress. The stall deadline ignores windows, so the run ends before the drain or test times out.
+3. `refuteWindow` marks only the witnesses that are starting as slow. Those that the window withholds give the same evidence again.
+
+| tried, and not kept | gain | cost |
+| --- | --- | --- |
+| A stall deadline that covers the windows' timeouts | Three small regions finish their stragglers, and a random one with capacities serves after 16 hours | The full size had 8 cuts in 5.7 hours, and still went on |
+| Also marking every witness as slow | 30 hung services and a straggler end after at most 3 drains, instead of running for over 3 hours | 3 of 101 random regions with capacities are later, one over 6 hours instead of 2.3 |
+| Also marking only the witnesses without `start_timeout` | The same | The same |
+
 ## What remains
 
 - Starts of oneshots and groups cannot be preempted. If they are the load of a region's first overload, or exceed a small collapsed capacity, the collapse lasts for hours.

@@ -434,3 +434,4 @@ One file for each bug that has had a fix. The open ones are the known issues of 
 - [One crash after a needless lookup held a service for minutes](random-crash-after-a-needless-lookup.md)
 - [A start of priority 0 was restarted just before it was ready](random-urgent-restart-of-a-resumed-start.md)
 - [Repeated short collapses got no window](random-repeated-short-collapses.md)
+- [A run ended as a stall after a straggler had yielded four times](property-preempted-straggler-is-no-progress.md)

@@ -34,6 +34,7 @@ type instanceState struct {
 	live, starting, ready   bool
 	isPreparing             bool
 	isStopped               bool // by an order, so that its exit is no failed attempt
+	isPreemptedOnEvidence   bool // that order is an advisory preemption
 	isExpectedStart         bool // it is starting, and that start counted as progress
 	// isPremature means that its latest process was launched without an undeclared dependency. The exits of such
 	// starts are in prematureExitCount, and not in exitCount.
@@ -189,7 +190,7 @@ func (t *Tracker) Observe(event *history.Event) {
 	case history.StopReceived:
 		id := t.locateInstance(event)
 		t.countStop(&t.instances[id], event.Detail)
-		t.instances[id].isStopped = true
+		t.instances[id].isStopped, t.instances[id].isPreemptedOnEvidence = true, event.Detail == history.DetailAdvisoryPreemption
 	case history.MachineBoot:
 		t.progress.MachinesBooted += setFlag(&t.machines[event.Machine].powered, true)
 		t.expectProgress(0)
@@ -290,7 +291,7 @@ func (t *Tracker) observeProcess(event *history.Event) {
 		}
 		if next.isPremature {
 			next.prematureExitCount = min(next.prematureExitCount+1, maxUnplannedExits)
-		} else {
+		} else if !next.isStopped || !next.isPreemptedOnEvidence || !t.analysis.Startable[id] { // the spare time doubles, so a start that can finish has few of those
 			next.exitCount++
 		}
 		next.live, next.starting, next.ready = false, false, next.ready && service.Type == manifest.TypeOneshot

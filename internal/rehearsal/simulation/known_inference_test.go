@@ -49,6 +49,12 @@ func formatSlowStarts(service string, instanceCount int) (rows string) {
 	return rows
 }
 
+func TestKnownRepeatedCutsUnderHungStarts(t *testing.T) {
+	run := runHungStartsAndStragglers(t, 800)
+	isRepeated := slices.ContainsFunc(run.Windows, func(w measure.Window) bool { return w.DrainCount > 1 })
+	testsupport.ExpectKnownIssue(t, isRepeated && len(run.Stalls) > 0, "hung starts cause repeated drains, and the stragglers end as stalls")
+}
+
 func TestKnownLongCollapse(t *testing.T) {
 	for name, test := range map[string]struct {
 		instanceCount int
