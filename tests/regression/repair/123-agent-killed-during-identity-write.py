@@ -4,6 +4,7 @@
 $LUMEN_RELEASE, $LUMEN_SECOND_RELEASE and $LUMEN_THIRD_RELEASE are the `lumen` of c7effc4, fef1084 and b72c9077. The script builds a missing one.
 strace sends SIGKILL before one system call on a file of db/0. The first write labels the directory of the release, and the others follow port changes.
 """
+import tempfile
 from functools import partial
 
 from repair_cases import *
@@ -56,4 +57,4 @@ def check_kills(release, first_step, cluster):
 
 
 RELEASES = {"LUMEN_RELEASE": ("c7effc4", 1), "LUMEN_SECOND_RELEASE": ("fef1084", 3), "LUMEN_THIRD_RELEASE": ("b72c9077", 4)}
-run_cases({commit: partial(check_kills, os.environ.get(name) or build_release(SCRATCH, commit), step) for name, (commit, step) in RELEASES.items()})
+run_cases({commit: partial(check_kills, os.environ.get(name) or build_release(tempfile.mkdtemp(dir=SCRATCH), commit), step) for name, (commit, step) in RELEASES.items()})
