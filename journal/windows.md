@@ -76,7 +76,7 @@ This is open (`TestKnownRepeatedCutsUnderHungStarts`). In a simulation of `lumen
 2. Hung starts fill the window, and are no progress. The stall deadline ignores windows, so the run ends before the drain or test times out.
 3. `refuteWindow` marks only the witnesses that are starting as slow. Those that the window withholds give the same evidence again.
 
-| tried, and not kept | gain | cost |
+| tried, and not kept; `991107eb` has the first and the last | gain | cost |
 | --- | --- | --- |
 | A stall deadline that covers the windows' timeouts | Three small regions finish their stragglers, and a random one with capacities serves after 16 hours | The full size had 8 cuts in 5.7 hours, and still went on |
 | Also marking every witness as slow | 30 hung services and a straggler end after at most 3 drains, instead of running for over 3 hours | 3 of 101 random regions with capacities are later, one over 6 hours instead of 2.3 |

@@ -161,12 +161,9 @@ func (s *Scheduler) advanceTest(now clock.Instant, batch *ledger.Batch, w *servi
 }
 
 // refuteWindow has the witnesses expected to be slow, so that another test needs a wait several times as long. It then drains for longer.
-// That includes those that the window still withholds, if their starts can hang and so give the same evidence again.
 func (s *Scheduler) refuteWindow(w *serviceWindow) {
 	for _, id := range w.members {
-		late, isWitness := w.witnesses[id]
-		mayHang := s.plan.Services[id].StartTimeout == 0
-		if isWitness && mayHang || s.lateness.busy.Test(uint(id)) && (isWitness || w.witnesses == nil) {
+		if late, isWitness := w.witnesses[id]; s.lateness.busy.Test(uint(id)) && (isWitness || w.witnesses == nil) {
 			s.lateness.progress[id].expectSlowStarts(slowFactor * cmp.Or(late.age, w.Overload.Age.Seconds()))
 		}
 	}

@@ -98,7 +98,7 @@ func (t *Tracker) ListUnobstructed(holds PermanentHolds) (instances []region.Ins
 }
 
 // GetStallDeadline returns the time at which an incomplete run is stalled if no event precedes it:
-// 2 minutes after every start, warmup, boot, fault, window, soft_timeout and replace_after should have ended.
+// 2 minutes after every start, warmup, boot, fault, soft_timeout and replace_after should have ended.
 func (t *Tracker) GetStallDeadline() clock.Instant {
 	var latestBoot, softTimeout time.Duration
 	for id, boot := range t.actual.Boot {
@@ -123,7 +123,7 @@ func (t *Tracker) GetStallDeadline() clock.Instant {
 			softTimeout = service.SoftTimeout
 		}
 	}
-	deadline = addTimes(t.extendForWindows(deadline), max(t.getRecoveryDelay(), t.getPrematureStartDelay(), t.getHungStartDelay(), t.getTrialDelay()))
+	deadline = addTimes(deadline, max(t.getRecoveryDelay(), t.getPrematureStartDelay(), t.getHungStartDelay(), t.getTrialDelay()))
 	if t.expectedStartCount > 0 {
 		deadline = addTimes(deadline, overdueReactionDelay)
 	}
