@@ -3,11 +3,13 @@ package faulttest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"lumen.example/lumen.git/client"
 	"lumen.example/lumen.git/internal/history"
+	"lumen.example/lumen.git/internal/ledger"
 	"lumen.example/lumen.git/internal/rehearsal/drill/child"
 	"lumen.example/lumen.git/internal/rehearsal/scenario"
 )
@@ -41,6 +43,8 @@ func TestControlsDuringFaults(t *testing.T) {
 			c.ExpectRecovery()
 			list, err := c.GetOperator().ListEvents(t.Context(), 0)
 			requireNoError(t, err)
+			// The starts that startAtPeak holds may become overdue, and yield.
+			list.Events = slices.DeleteFunc(list.Events, func(event client.Event) bool { return event.Action == ledger.PreemptionAction })
 			if stopCount := len(c.ListEvents(history.StopReceived)); len(list.Events) != len(faults) || stopCount == 0 {
 				t.Errorf("%d stops and the events %+v, expected some stops and each of %d controls once", stopCount, list.Events, len(faults))
 			}
